@@ -73,11 +73,6 @@ final class Machine implements Environment {
     }
 
     @Override
-    public void deferMessages(long delayMicros, Runnable onReceived) {
-        transport.deferReceiving(delayMicros, onReceived);
-    }
-
-    @Override
     public long getLinkDelayMicros(int peer) {
         return transport.getQueueDelayMicros(peer);
     }

@@ -1,5 +1,7 @@
 package io.seatlog.transport;
 
+import java.util.stream.IntStream;
+import io.netty.channel.IoHandler;
 import io.netty.channel.Channel;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -11,13 +13,35 @@ import java.util.function.Function;
  * sender. See journal/datagram-emulation.md.
  */
 final class EmulatedNetwork implements Network {
+    private static final long MAX_READ_DELAY_NANOS = 10_000_000;
+
     private final Function<Integer, EmulatedLink> createLink;
     private final Map<Integer, EmulatedLink> linksBySender = new ConcurrentHashMap<>();
     private final Map<Long, EmulatedLink> linksByStreamId = new ConcurrentHashMap<>();
 
-    EmulatedNetwork(int self, NetworkEmulation emulation) {
+    private final long maxReadDelayNanos;
+
+    EmulatedNetwork(int self, Carrier carrier, NetworkEmulation emulation) {
+        long minDelayNanos = IntStream.range(0, emulation.getReplicaCount())
+                .filter(sender -> sender != self % emulation.getReplicaCount())
+                .mapToLong(sender -> emulation.getDelayNanos(sender, self))
+                .min()
+                .orElse(0);
+        // The delay of a TCP segment counts from the read.
+        maxReadDelayNanos = carrier == Carrier.TCP ? 0 : Math.min(minDelayNanos / 4, MAX_READ_DELAY_NANOS);
         var bottleneck = new Bottleneck(System.nanoTime());
         createLink = sender -> new EmulatedLink(emulation, sender, self, bottleneck, new SplittableRandom());
+    }
+
+    /**
+     * A datagram reaches the socket long before its emulated arrival. While a timer is near, that wakes no thread, so each
+     * arrival costs one wake-up, as on a real network.
+     */
+    @Override
+    public IoHandler wrapConsensusHandler(IoHandler handler) {
+        return new PacedIoHandler(
+                handler,
+                context -> PacedIoHandler.getTimerDelayNanos(context) < maxReadDelayNanos ? maxReadDelayNanos : 0);
     }
 
     @Override

@@ -43,7 +43,7 @@ final class NettyTransport implements Transport {
         if (endpoint != null) {
             throw new IllegalStateException("the transport was already started");
         }
-        var loops = new EventLoops(peerAddresses.getOptions());
+        var loops = new EventLoops(peerAddresses.getOptions(), network);
         endpoint = new Endpoint(
                 options,
                 carrier,
@@ -106,14 +106,6 @@ final class NettyTransport implements Transport {
         OutboundLink link = links.get(new LinkKey(peer, lane));
         if (link != null) {
             link.send(message);
-        }
-    }
-
-    @Override
-    public void deferReceiving(long delayMicros, Runnable onReceived) {
-        Endpoint started = endpoint;
-        if (started != null) {
-            started.loops().deferReceiving(delayMicros * 1000, onReceived);
         }
     }
 

@@ -1,10 +1,16 @@
 package io.seatlog.transport;
 
+import io.netty.channel.IoHandler;
 import io.netty.channel.Channel;
 
 /** The points at which an emulation adds its handlers to the transport's sockets. */
 interface Network {
     Network REAL = new Network() {};
+
+    /** Returns the handler for the event loop of the CONSENSUS lanes. */
+    default IoHandler wrapConsensusHandler(IoHandler handler) {
+        return handler;
+    }
 
     /** Called before {@code socket} is bound. */
     default void addUdpSocket(Channel socket) {}

@@ -24,6 +24,6 @@ public final class Transports {
         return new NettyTransport(
                 options,
                 carrier == Carrier.AUTO ? Carrier.UDP : carrier,
-                new EmulatedNetwork(options.self(), emulation));
+                new EmulatedNetwork(options.self(), carrier, emulation));
     }
 }

@@ -161,11 +161,6 @@ final class EpochProcess implements Environment, History.Target {
     }
 
     @Override
-    public void deferMessages(long delayMicros, Runnable onReceived) {
-        context.scheduler().schedule(delayMicros, onReceived);
-    }
-
-    @Override
     public long readWallMicros() {
         return host.getWallMicros();
     }

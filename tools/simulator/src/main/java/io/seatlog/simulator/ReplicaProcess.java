@@ -200,11 +200,6 @@ final class ReplicaProcess implements Environment, History.Target {
     }
 
     @Override
-    public void deferMessages(long delayMicros, Runnable onReceived) {
-        context.scheduler().schedule(delayMicros, onReceived);
-    }
-
-    @Override
     public long getLinkDelayMicros(int peer) {
         return bottleneckCosts.getLinkDelayMicros(peer) + network.getQueueDelayMicros(machine.index, peer);
     }

@@ -71,7 +71,7 @@ final class Heartbeats {
     }
 
     void sendHeartbeats(
-            boolean isLookaheadOn, int stuckMask, BacklogReport backlog, boolean isSuspended, boolean isWarm) {
+            boolean isLookaheadOn, int stuckMask, int criticalMask, BacklogReport backlog, boolean isSuspended, boolean isWarm) {
         long now = clock.getMonotonicMicros();
         sentAt = now;
         clockExchange.sendReports();
@@ -94,7 +94,7 @@ final class Heartbeats {
                             announcement,
                             hasQuorum,
                             stuckMask,
-                            load.createReport(),
+                            load.createReport(criticalMask),
                             tableLimit.createReport(),
                             backlog,
                             store.getTruncatedThrough(),

@@ -20,9 +20,6 @@ public interface Environment {
     /** @param message the encoded envelope of {@code transmission} */
     void sendMessage(Output.Transmission transmission, byte[] message);
 
-    /** See {@link io.seatlog.transport.Transport#deferReceiving}. */
-    default void deferMessages(long delayMicros, Runnable onReceived) {}
-
     /** See {@link io.seatlog.transport.Transport#getQueueDelayMicros}. */
     default long getLinkDelayMicros(int peer) {
         return 0;

@@ -1,5 +1,7 @@
 package io.seatlog.replica.pipeline;
 
+import io.seatlog.core.protocol.runtime.CriticalPeers.Urgency;
+import io.seatlog.core.protocol.runtime.CriticalPeers;
 import io.seatlog.command.Batch;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.LogStatus;
@@ -20,13 +22,13 @@ import java.util.stream.IntStream;
 /** Owns the {@link ReplicaCore}, and limits what enters the pipeline. Only {@link #step} is bound to the stage's thread. */
 final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
-    /** A turn waits this long for the environment to deliver the deferred messages. */
-    private static final long DELIVERY_TIMEOUT_MICROS = 1_000;
-
     /** A shorter pause saves no wake-up. */
     private static final long MIN_PAUSE_MICROS = 200;
 
-    record Input(int byteCount, Consumer<ReplicaCore> action) {}
+    private static final long NO_PAUSE = 0;
+
+    /** @param endsPause whether the next turn starts with this input */
+    record Input(int byteCount, boolean endsPause, Consumer<ReplicaCore> action) {}
 
     private final Environment environment;
     private final Supplier<StageDelay> stageDelay;
@@ -45,14 +47,12 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile long clusterOffsetMicros;
     private volatile long syncedPosition;
     private volatile Epoch epoch;
+    private volatile CriticalPeers criticalPeers;
     private ReplicaCore core;
     private long coreMonotonicMicros;
 
-    /** While true, a timer ensures the next turn, so commands and messages wake no thread. */
-    private volatile boolean isPaused;
-
-    private volatile boolean isTurnDue;
-    private long pauseDeadlineMicros;
+    /** Until then, commands and most messages wake no thread. */
+    private volatile long pauseEndMicros = NO_PAUSE;
 
     /**
      * @param stageDelay returns the delay of the slowest stage
@@ -74,13 +74,15 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         advanceTime(ClockReading.readClocks(environment));
         announceEpoch();
         core.start();
+        criticalPeers = core.getCriticalPeers();
         clusterOffsetMicros = core.getClusterOffsetMicros();
         publisher = new StatusPublisher(() -> this.core.getStatus());
         queue = new MonitoredStage<>(environment, this);
     }
 
     void submitCommands(Batch commands, boolean isRetry, Consumer<Results> listener) {
-        if (!offerInput(new Input(commands.getByteCount(), current -> current.submit(commands, isRetry, listener)))) {
+        var input = new Input(commands.getByteCount(), isRetry, current -> current.submit(commands, isRetry, listener));
+        if (!offerInput(input)) {
             uncountedRefusals.addAndGet(commands.commandCount());
             listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), Outcome.OVERLOADED));
         }
@@ -92,6 +94,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     long getCredits() {
         return credits;
+    }
+
+    long getSubmissionSlackMicros() {
+        return Math.max(0, pauseEndMicros - environment.readMonotonicMicros());
     }
 
     long getHedgingDelayMicros() {
@@ -108,14 +114,21 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     void receiveEnvelope(int peer, Envelope envelope, int byteCount) {
         if (!idleHeartbeats.offerEnvelope(peer, envelope, () -> ClockReading.readClocks(environment))) {
-            offerInput(new Input(byteCount, current -> current.receive(peer, envelope)));
+            Urgency urgency = criticalPeers.classifyEnvelope(peer, envelope);
+            var input = new Input(byteCount, urgency == Urgency.EXCEPTIONAL, current -> current.receive(peer, envelope));
+            if (offerInput(input) && urgency == Urgency.CRITICAL && isPaused()) {
+                queue.runStep();
+            }
         }
     }
 
     void addExecutorOutput(ExecutorOutput output) {
-        var input = new Input(0, current -> current.onExecutorOutput(output));
+        var input = new Input(0, false, current -> current.onExecutorOutput(output));
         if (output instanceof ExecutorOutput.Progress) {
             queue.addWithoutWakeup(input);
+        } else if (output instanceof ExecutorOutput.Executed && isPaused()) {
+            queue.addForScheduledStep(input);
+            queue.runStep();
         } else {
             queue.add(input);
         }
@@ -126,7 +139,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     }
 
     void addAction(Consumer<ReplicaCore> action) {
-        queue.add(new Input(0, action));
+        queue.add(new Input(0, false, action));
     }
 
     void stopAdmission() {
@@ -168,7 +181,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     @Override
     public long step(List<Input> inputs) {
-        boolean continuesPause = isPaused && !isTurnDue && environment.readMonotonicMicros() < pauseDeadlineMicros;
+        boolean continuesPause = environment.readMonotonicMicros() < pauseEndMicros;
         for (var entry = idleHeartbeats.pollEntry(); entry != null; entry = idleHeartbeats.pollEntry()) {
             advanceTime(entry.arrival());
             core.receive(entry.peer(), entry.envelope());
@@ -178,14 +191,20 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
             backlogBytes.addAndGet(-input.byteCount);
             loadMeter.addBytes(input.byteCount, coreMonotonicMicros);
             input.action.accept(core);
+            continuesPause &= !input.endsPause;
         }
-        // The executor's results are answered at once. All other effects wait for the end of the turn.
-        return continuesPause ? pauseDeadlineMicros - environment.readMonotonicMicros() : finishTurn();
+        if (!continuesPause) {
+            return finishTurn();
+        }
+        Output output = core.takeCriticalOutput();
+        if (output != null) {
+            onOutput.accept(output);
+        }
+        return pauseEndMicros - environment.readMonotonicMicros();
     }
 
     private long finishTurn() {
-        isPaused = false;
-        isTurnDue = false;
+        pauseEndMicros = NO_PAUSE;
         core.countRefusedCommands(uncountedRefusals.getAndSet(0));
         core.setDelays(stageDelay.get(), environment::getLinkDelayMicros);
         core.setRelaying(environment.hasRelayedRoute());
@@ -205,24 +224,22 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         long now = environment.readMonotonicMicros();
         overloadCutoffMillis = core.getOverloadCutoffMillis();
         credits = core.getCredits();
+        criticalPeers = core.getCriticalPeers();
         hedgingDelayMicros = core.getHedgingDelayMicros();
         clusterOffsetMicros = core.getClusterOffsetMicros();
         idleHeartbeats.setIdle(core.isIdle());
         publisher.publishIfDue(now);
-        long intervalMicros = core.getTurnIntervalMicros() * loadMeter.getIntervalFactor(now);
+        long intervalMicros = core.getTurnIntervalMicros(loadMeter.getIntervalFactor(now));
         long pauseMicros = coreMonotonicMicros + intervalMicros - now;
         if (output.isEmpty() || pauseMicros < MIN_PAUSE_MICROS) {
             return queue.hasQueuedItems() ? 0 : core.getNextDeadline() - now;
         }
-        isPaused = true;
-        pauseDeadlineMicros = now + pauseMicros + DELIVERY_TIMEOUT_MICROS;
-        environment.deferMessages(pauseMicros, this::endPause);
-        return pauseDeadlineMicros - now;
+        pauseEndMicros = now + pauseMicros;
+        return pauseMicros;
     }
 
-    private void endPause() {
-        isTurnDue = true;
-        queue.wakeUp();
+    private boolean isPaused() {
+        return pauseEndMicros != NO_PAUSE;
     }
 
     private void announceEpoch() {
@@ -238,7 +255,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         }
         backlogBytes.addAndGet(input.byteCount);
         queue.addForScheduledStep(input);
-        if (!isPaused) {
+        if (input.endsPause || !isPaused()) {
             queue.wakeUp();
         }
         return true;

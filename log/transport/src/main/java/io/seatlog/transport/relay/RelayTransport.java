@@ -58,11 +58,6 @@ public final class RelayTransport implements Transport {
         relay.sendMessage(peer, lane, message);
     }
 
-    @Override
-    public void deferReceiving(long delayMicros, Runnable onReceived) {
-        direct.deferReceiving(delayMicros, onReceived);
-    }
-
     /** Covers the first hop of the route. Each forwarder measures its own links. */
     @Override
     public long getQueueDelayMicros(int peer) {

@@ -186,6 +186,7 @@ public final class Dispatcher implements BatchSubmitter {
 
     /** Returns true, and records the refusals, if the {@link ReadTurn} admits no further request. */
     public boolean refuseIfSaturated(int commandCount) {
+        ReadPacer.getCurrentPacer().recordMessage();
         if (ReadTurn.getCurrentTurn().admitCall()) {
             return false;
         }
