@@ -1,5 +1,6 @@
 package io.seatlog.core.protocol;
 
+import io.seatlog.core.protocol.runtime.CriticalPeers;
 import io.seatlog.command.Batch;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message;
@@ -14,6 +15,7 @@ final class CoreTimers {
     private static final int MAX_PROPOSALS_PER_TURN = 250;
 
     private final CoreComponents parts;
+    private final TurnPacing pacing;
     private boolean hasWarmedUp;
     private boolean isRelaying;
     private long proposedAt;
@@ -21,10 +23,10 @@ final class CoreTimers {
     private long checkedAt;
     private long repairedAt;
     private long cleanedAt;
-    private long turnIntervalMicros;
 
     CoreTimers(CoreComponents parts) {
         this.parts = parts;
+        pacing = new TurnPacing(parts.config, parts.detector);
     }
 
     void continueFrom(CoreTimers previous) {
@@ -39,8 +41,18 @@ final class CoreTimers {
         hasWarmedUp = true;
     }
 
-    long getTurnIntervalMicros() {
-        return turnIntervalMicros;
+    /** Where turns are as rare as batches, the next one is aligned with the next batch. */
+    long getTurnIntervalMicros(int factor) {
+        long intervalMicros = pacing.getIntervalMicros() * factor;
+        long batchDelayMicros = nextProposalAt - parts.clock.getMonotonicMicros();
+        if (intervalMicros < Timeouts.MIN_BATCH_INTERVAL) {
+            return intervalMicros;
+        }
+        return parts.submissions.hasQueuedCommands() ? batchDelayMicros : Math.max(intervalMicros, batchDelayMicros);
+    }
+
+    CriticalPeers getCriticalPeers() {
+        return pacing.getCriticalPeers();
     }
 
     /** Proposes the queued commands and runs what is due. */
@@ -48,7 +60,7 @@ final class CoreTimers {
         parts.inbox.handleDeferredEnvelopes();
         long now = parts.clock.getMonotonicMicros();
         boolean isHeartbeatDue = now >= parts.heartbeats.getDueTime(parts.policy, proposedAt);
-        if (isHeartbeatDue || now - checkedAt >= Timeouts.CHECK_INTERVAL) {
+        if (isHeartbeatDue || now + pacing.getIntervalMicros() / 2 - checkedAt >= Timeouts.CHECK_INTERVAL) {
             checkedAt = now;
             runChecks();
         }
@@ -63,6 +75,7 @@ final class CoreTimers {
             parts.heartbeats.sendHeartbeats(
                     parts.policy.isOn(),
                     parts.trigger.getStuckMask(),
+ getCriticalPeers().acceptorMask(),
                     backlog,
                     parts.backlogLimit.isSuspended(),
                     isWarm());
@@ -70,9 +83,7 @@ final class CoreTimers {
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
             cleanedAt = now;
-            turnIntervalMicros = Math.min(
-                    parts.detector.getQuorumRoundTripMicros() / Timeouts.TURNS_PER_ROUND_TRIP,
-                    Timeouts.MAX_TURN_INTERVAL);
+            pacing.updateEstimates();
             parts.submissions.expireFlights(now, hasLongRoutes() ? now - Timeouts.LONG_ROUTE_DEADLINE : now);
             parts.learner.removeDecided();
             parts.comparison.runChecks();
