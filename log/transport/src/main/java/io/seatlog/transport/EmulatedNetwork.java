@@ -41,7 +41,7 @@ final class EmulatedNetwork implements Network {
     public IoHandler wrapConsensusHandler(IoHandler handler) {
         return new PacedIoHandler(
                 handler,
-                context -> PacedIoHandler.getTimerDelayNanos(context) < maxReadDelayNanos ? maxReadDelayNanos : 0);
+                context -> X.emu == 1 && PacedIoHandler.getTimerDelayNanos(context) < maxReadDelayNanos ? maxReadDelayNanos : 0);
     }
 
     @Override

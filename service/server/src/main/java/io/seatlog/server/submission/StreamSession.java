@@ -169,6 +169,7 @@ public final class StreamSession {
         pendingCommandCount -= results.getCount();
         if (results.getOutcome(0) == Outcome.EXECUTED) {
             long nowNanos = clockNanos.getAsLong();
+            io.seatlog.command.X.record("api", (nowNanos - startNanos) / 1000);
             commitLatency.recordSample(nowNanos - startNanos, nowNanos);
         }
         if (transport.isOpen()) {
