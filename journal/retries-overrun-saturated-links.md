@@ -26,3 +26,5 @@ and the size of the queue are unchanged. Over seeds 1 to 12, the mean utilizatio
 resumes can still cause several seconds of Nop instances. The case was not run on processes.
 
 **Test.** `OverloadSimulationTest.answersWithinFiveSecondsAtFourTimesTheCapacity` with `LINK, PAUSE`.
+
+With [turns that skip the critical path](critical-path-turns.md), seeds 1 to 7 gave 75 to 81%, and one answer after 5.1 s. With shorter turns after a retry, seeds 1 to 4 give 77 to 83%, and at most 3.8 s.

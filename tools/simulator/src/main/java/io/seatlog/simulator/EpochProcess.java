@@ -40,6 +40,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ final class EpochProcess implements Environment, History.Target {
     private final Context context;
     private final EnvelopeDecoder decoder;
     private final BottleneckCosts bottleneckCosts;
+    private final DeferredArrivals arrivals;
     private final List<SimulatedThread<?>> threads = new ArrayList<>();
     private final Queue<Snapshot> queuedSnapshots = new ArrayDeque<>();
     private final ObservingListener listener;
@@ -72,6 +74,7 @@ final class EpochProcess implements Environment, History.Target {
         Scenario scenario = context.scenario();
         host.printEvent("starts with lookahead " + config.lookahead());
         decoder = new EnvelopeDecoder(scenario.getReplicaCount());
+        arrivals = new DeferredArrivals(context.scheduler());
         bottleneckCosts = new BottleneckCosts(host);
         inventory = new Inventory(scenario.seatCount(), RandomCommands.CATALOG_SEATS);
         CatalogChecker catalog = observer.executions.getCatalog();
@@ -167,8 +170,8 @@ final class EpochProcess implements Environment, History.Target {
     }
 
     @Override
-    public void deferMessages(long delayMicros, Runnable onReceived) {
-        context.scheduler().schedule(delayMicros, onReceived);
+    public void deferMessages(long delayMicros, IntPredicate isCritical) {
+        arrivals.startDeferral(delayMicros, isCritical);
     }
 
     @Override
@@ -179,6 +182,7 @@ final class EpochProcess implements Environment, History.Target {
     @Override
     public void sendMessage(Output.Transmission transmission, byte[] message) {
         if (!isStopped) {
+            arrivals.recordSend();
             observer.onEnvelopeSent(host, transmission.envelope());
             network.sendPacket(host.index, transmission.peer(), transmission.isBulk(), message);
         }

@@ -169,7 +169,9 @@ public final class TimestampAllocator {
         }
         skipTimestamps(getNextTimestamp() - 1);
         // Early messages need a reservation that is still ahead once a slow disk has synced it.
-        long marginMicros = policy.isUnderLoad() ? Timeouts.RESERVATION_STEP : 0;
+        long marginMicros = policy.isUnderLoad()
+                ? Timeouts.RESERVATION_STEP + (hasSlowDisk() ? Timeouts.SLOW_DISK_RESERVATION : 0)
+                : 0;
         if (extendWithinLimit(marginMicros) > reservedThrough) {
             reservedThrough = extendWithinLimit(marginMicros + Timeouts.RESERVATION_STEP);
             outbox.appendRecord(getState(), 0);
@@ -211,6 +213,15 @@ public final class TimestampAllocator {
     /** Whether a ballot must still decide timestamps at which an earlier process may have sent a proposal that it did not sync. */
     public boolean hasOpenReservation() {
         return store.getDecidedThrough(config.self()) < inheritedReservationThrough;
+    }
+
+    /**
+     * Whether a sync is overdue while the peers are a healthy quorum. The reservation would then lapse while its renewal waits
+     * for two syncs, and each such silence would take a recovery ballot. See journal/slow-minority-delays-recovery.md.
+     */
+    public boolean hasSlowDisk() {
+        return outbox.getOldestUnsyncedTime() < clock.getMonotonicMicros() - Timeouts.SLOW_SYNC
+                && detector.hasHealthyQuorumOfPeers();
     }
 
     private long extendWithinLimit(long micros) {

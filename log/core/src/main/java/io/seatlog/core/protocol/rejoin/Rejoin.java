@@ -340,8 +340,9 @@ public final class Rejoin {
      *
      * @param canDecide whether the replicas in contact may be able to decide anything
      * @param syncDelayMicros what slow syncs add to the request for a limit, and again to its confirmation
+     * @param limitStepMicros the least by which a request raises the limit
      */
-    public void runChecks(boolean canDecide, long syncDelayMicros) {
+    public void runChecks(boolean canDecide, long syncDelayMicros, long limitStepMicros) {
         advanceProbing();
         long now = clock.getMonotonicMicros();
         // A reply that does not count yet may count once its sender has advanced.
@@ -359,7 +360,7 @@ public final class Rejoin {
             records.markLimitsUsed();
         }
         long limit = clock.getClusterMicros() + Timeouts.LIMIT_LEAD + 2 * syncDelayMicros;
-        if (limit - records.getLimit(self) >= Timeouts.LIMIT_STEP && records.canRequestLimit()) {
+        if (limit - records.getLimit(self) >= limitStepMicros && records.canRequestLimit()) {
             records.requestLimit(limit);
             appendState();
         } else if (clock.updateStoredTime().clusterMicros() - loggedClusterMicros >= MAX_UNLOGGED_TIME
