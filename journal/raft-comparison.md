@@ -15,13 +15,13 @@ and checker are the same code.
 | Subject | Choice | Reason |
 |---|---|---|
 | Leader | virginia; the others have election priority 0 | Its quorum round trip is the shortest, 115 ms |
-| Entries | Each replica sends 2 ms of its commands to the leader, which adds the timestamp | seatlog's interval at the reference load. 4 ms was not clearly better |
+| Entries | Each replica sends 4 ms of its commands to the leader, which adds the timestamp | seatlog's interval at the reference load. The front end reads once per entry, as for seatlog |
 | Replies | The origin answers when it applies the entry | The commit index reaches it when the leader's results would, and no result crosses the WAN |
 | Low rates | The leader proposes an empty entry after 5 ms without one | JRaft otherwise sends the commit index with the next heartbeat |
 | WAN | JRaft's RPC interfaces over seatlog's `Transport` | The same delay code and sockets. A proxy would cost only the peer two more copies and their CPU time |
 | Pipeline | 8,192 requests and 64 MiB in flight per follower | The default of 256 requests covers half of the round trip to sydney |
 | Log | seatlog's `WriteAheadLog` behind JRaft's `LogStorage`, with reads from memory | RocksDB writes each entry at least twice, and the disk limits the rate |
-| Snapshots | seatlog's incremental `SnapshotStore`, every 10 s or 6,000,000 commands | Files in JRaft's snapshot directory would rewrite the whole deduplication table each time |
+| Snapshots | Only the changed seats, in seatlog's `SnapshotStore`, every 10 s or 6,000,000 commands. No deduplication table | seatlog [rebuilds its table from the log](request-ids-once.md). The peer gets that gain without its cost, and has no change feed either |
 | JVM | seatlog's options and heap sizing | Larger fixed heaps passed no higher rate |
 
 The peer is a benchmark and not a service. It has no failover, takes no network or disk faults, and cannot send a
