@@ -72,3 +72,19 @@ that the first credits assume 8 cores for each replica, and that commands which 
 Without the controller, one run of `recovery-storm-unbatched` decided the storm in 1.5 s, and its slowest answer took 3.3 s. With it, four runs
 beside a build decided in 1.7 to 2.7 s, where 2 s are allowed, and their slowest answers took 4.3 to 5.7 s. The cause is not traced.
 On an idle machine, one run of each passed: 1.7 and 4.8 s with the controller, and 1.7 and 3.9 s without it.
+
+## One window instead
+
+A review proposed one window of admitted but unanswered commands in place of the rate limit, its two token buckets, `ExecutionWindow` and `StormDetector`. It was built with the same gain:
+the window is the recent rate times half the commit timeout, plus a step, and retries may use twice that. Each cell is one simulated seed: the slowest answer, the unknown outcomes and the executed share of the capacity.
+
+| Load | Rate limit and windows | One window |
+|---|---|---|
+| 4 times the executor's capacity, with a kill | 1.7 s; 0; 84% | 1.7 s; 0; 75% |
+| 20 times, with a kill | 4.5 s; 0; 84% | 4.0 s; 0; 76% |
+| 4 times the links' capacity, with a pause | 3.5 s; 0; 78% | **9.5 s; 141; 25%** |
+| A step from idle to half the capacity | 322 ms | 223 ms |
+| The same with a kill | 394 ms | 421 ms |
+
+It admits a step sooner, but misses the 5 s on saturated links. The likely cause is the one in the first table: a stall frees the whole window at once, and the burst then delays the heartbeats.
+This was one attempt without tuning, and the rate limit stays.
