@@ -262,7 +262,7 @@ public final class Executor {
     private void executeInstance(Node node) {
         orderCommands(node, null);
         // Clients wait for an own instance, and the instances behind it would delay its results.
-        if (++instancesSinceWatermark >= MAX_INSTANCES_PER_WATERMARK || (isOwn(node.id) && !isRateHigh)) {
+        if (++instancesSinceWatermark >= MAX_INSTANCES_PER_WATERMARK || (io.seatlog.command.X.own == 1 && isOwn(node.id) && !isRateHigh)) {
             advanceWatermark();
         }
     }

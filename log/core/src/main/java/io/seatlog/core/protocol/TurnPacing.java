@@ -34,7 +34,7 @@ final class TurnPacing {
 
     void updateEstimates() {
         intervalMicros = Math.min(
-                detector.getQuorumRoundTripMicros() / Timeouts.TURNS_PER_ROUND_TRIP, Timeouts.MAX_TURN_INTERVAL);
+                detector.getQuorumRoundTripMicros() / (160000 / io.seatlog.command.X.turn), io.seatlog.command.X.turn);
         int coordinatorMask = detector.getPeerMask(
                 peer -> peer.heartbeat != null && (peer.heartbeat.load().criticalMask() >> config.self() & 1) != 0);
         criticalPeers = new CriticalPeers(config.getEpoch(), config.self(), findCriticalAcceptors(), coordinatorMask);
@@ -54,6 +54,6 @@ final class TurnPacing {
             long slackMicros = nearest.get(Math.max(0, requiredCount - 1)).roundTripMicros - peer.roundTripMicros;
             mask |= slackMicros <= MAX_DEFERRED_INTERVALS * intervalMicros ? 1 << peer.index : 0;
         }
-        return mask;
+        return io.seatlog.command.X.critical == 0 ? 0 : mask;
     }
 }

@@ -96,6 +96,7 @@ final class MonitoredStage<T> implements Stage<T>, StageQueue<T> {
                     items.stream().mapToLong(stage::countBytes).sum(),
                     environment.readMonotonicMicros() - stepStartedAt);
         }
+        if (getKind() == Kind.LOG || getKind() == Kind.EXECUTOR) io.seatlog.command.X.record(getKind() == Kind.LOG ? "log" : "ex", environment.readMonotonicMicros() - stepStartedAt + stepWaitMicros);
         stepStartedAt = IDLE;
         stepWaitMicros = 0;
         return timeoutMicros;

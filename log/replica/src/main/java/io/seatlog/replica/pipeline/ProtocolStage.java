@@ -268,7 +268,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
                 exceptionalUntilMicros = coreMonotonicMicros + EXCEPTIONAL_HOLD_MICROS;
             }
         }
-        boolean canDefer = pauseMicros >= Timeouts.MIN_BATCH_INTERVAL && coreMonotonicMicros >= exceptionalUntilMicros;
+        boolean canDefer = io.seatlog.command.X.emu == 1 && pauseMicros >= Timeouts.MIN_BATCH_INTERVAL && coreMonotonicMicros >= exceptionalUntilMicros;
         environment.deferMessages(canDefer ? pauseMicros + DEFERRAL_MARGIN_MICROS : 0, criticalPeers::containsMember);
     }
 

@@ -52,7 +52,7 @@ public final class ReadPacer {
             windowStartNanos = nowNanos;
             messageCount = 0;
         }
-        if (previousMessageCount < MIN_MESSAGES_PER_WINDOW) {
+        if (io.seatlog.command.X.pacer == 0 || previousMessageCount < MIN_MESSAGES_PER_WINDOW) {
             return 0;
         }
         long slackNanos = TimeUnit.MICROSECONDS.toNanos(slackMicros);

@@ -172,6 +172,7 @@ public final class StreamSession {
         unsentResultCount += results.getCount();
         if (results.getOutcome(0) == Outcome.EXECUTED) {
             long nowNanos = clockNanos.getAsLong();
+            io.seatlog.command.X.record("api", (nowNanos - startNanos) / 1000);
             commitLatency.recordSample(nowNanos - startNanos, nowNanos);
         }
         if (transport.isOpen()) {

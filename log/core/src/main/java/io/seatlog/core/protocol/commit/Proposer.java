@@ -135,6 +135,7 @@ public final class Proposer {
         Round round = rounds.remove(instance.timestamp);
         if (round != null) {
             window.onDecided(instance.proposal.batch().getByteCount(), !instance.isNop);
+            io.seatlog.command.X.record("com", clock.getMonotonicMicros() - round.proposedAt);
             boolean isFast = !instance.isNop && round.isFast;
             counters.add(
                     isFast ? Metric.FAST_PATH_COMMANDS_TOTAL : Metric.SLOW_PATH_COMMANDS_TOTAL,
