@@ -78,7 +78,8 @@ class CommandApplierPropertyTest {
             var orderedBatch = new OrderedBatch(Request.createBatch(batch), timestampMicros, selection);
             assertThat(Reply.listReplies(applier.findDuplicates(orderedBatch).results()))
                     .isEqualTo(expected.stream()
-                            .filter(reply -> reply.outcome() == Outcome.DUPLICATE
+                            .filter(reply -> (reply.outcome() == Outcome.DUPLICATE
+                                            || reply.outcome() == Outcome.REQUEST_ID_CONFLICT)
                                     && executedIds.contains(
                                             batch.get(reply.commandIndex()).id()))
                             .toList());

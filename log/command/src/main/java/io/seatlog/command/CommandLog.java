@@ -20,6 +20,11 @@ public interface CommandLog {
         return Long.MAX_VALUE;
     }
 
+    /** Returns the time until the next batch closes. Commands that are submitted earlier are answered no sooner. */
+    default long getSubmissionSlackMicros() {
+        return 0;
+    }
+
     /** Whether another replica would probably answer sooner, because this one has a fault. Overload is no fault. */
     default boolean isHedgingAdvised() {
         return false;

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /** The real environment of a pipeline, with one thread per stage. */
@@ -73,8 +74,8 @@ final class Machine implements Environment {
     }
 
     @Override
-    public void deferMessages(long delayMicros, Runnable onReceived) {
-        transport.deferReceiving(delayMicros, onReceived);
+    public void deferMessages(long delayMicros, IntPredicate isCritical) {
+        transport.deferReceiving(delayMicros, isCritical);
     }
 
     @Override

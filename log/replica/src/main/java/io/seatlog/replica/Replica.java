@@ -240,6 +240,11 @@ public final class Replica implements CommandLog, AutoCloseable {
     }
 
     @Override
+    public long getSubmissionSlackMicros() {
+        return pipeline.getSubmissionSlackMicros();
+    }
+
+    @Override
     public boolean isHedgingAdvised() {
         return pipeline.isHedgingAdvised();
     }

@@ -2,9 +2,9 @@ package io.seatlog.transport;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.ScheduledFuture;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ final class ArrivalQueue<T> {
     private final BiConsumer<ChannelHandlerContext, T> receiver;
     private final Queue<Arrival<T>> arrivals = new PriorityQueue<>();
     private long nextSequence;
-    private @Nullable Future<?> timer;
+    private @Nullable ScheduledFuture<?> timer;
     private long timerNanos;
 
     ArrivalQueue(BiConsumer<ChannelHandlerContext, T> receiver) {
@@ -49,6 +49,11 @@ final class ArrivalQueue<T> {
         if (!arrivals.isEmpty() && (timer == null || arrivals.element().dueNanos < timerNanos)) {
             setTimer(context, arrivals.element().dueNanos);
         }
+    }
+
+    /** Returns the time until the next delivery, or Long.MAX_VALUE. */
+    long getDelayNanos() {
+        return timer == null ? Long.MAX_VALUE : Math.max(0, timer.getDelay(TimeUnit.NANOSECONDS));
     }
 
     private void setTimer(ChannelHandlerContext context, long dueNanos) {

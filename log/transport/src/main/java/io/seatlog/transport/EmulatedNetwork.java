@@ -26,6 +26,17 @@ final class EmulatedNetwork implements Network {
     }
 
     @Override
+    public boolean delaysArrivals() {
+        return true;
+    }
+
+    @Override
+    public long getArrivalDelayNanos(Channel socket) {
+        EmulatedUdpSocket handler = socket.pipeline().get(EmulatedUdpSocket.class);
+        return handler == null ? Long.MAX_VALUE : handler.getArrivalDelayNanos();
+    }
+
+    @Override
     public void addOutboundConnection(Channel connection, int peer) {
         connection.pipeline().addFirst(new EmulatedConnection(getLink(peer), EmulatedConnection.Role.CONNECTING));
     }

@@ -21,6 +21,10 @@ final class EmulatedUdpSocket extends SimpleChannelInboundHandler<DatagramPacket
         this.linksByStreamId = linksByStreamId;
     }
 
+    long getArrivalDelayNanos() {
+        return arrivals.getDelayNanos();
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
         ByteBuf content = packet.content();

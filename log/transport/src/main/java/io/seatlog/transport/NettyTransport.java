@@ -43,7 +43,7 @@ final class NettyTransport implements Transport {
         if (endpoint != null) {
             throw new IllegalStateException("the transport was already started");
         }
-        var loops = new EventLoops(peerAddresses.getOptions());
+        var loops = new EventLoops(peerAddresses.getOptions(), network);
         endpoint = new Endpoint(
                 options,
                 carrier,
@@ -110,10 +110,10 @@ final class NettyTransport implements Transport {
     }
 
     @Override
-    public void deferReceiving(long delayMicros, Runnable onReceived) {
+    public void deferReceiving(long delayMicros, IntPredicate isCritical) {
         Endpoint started = endpoint;
         if (started != null) {
-            started.loops().deferReceiving(delayMicros * 1000, onReceived);
+            started.loops().deferReceiving(delayMicros * 1000, isCritical);
         }
     }
 

@@ -9,6 +9,16 @@ interface Network {
     /** Called before {@code socket} is bound. */
     default void addUdpSocket(Channel socket) {}
 
+    /** Whether a datagram reaches its socket before it counts as arrived. */
+    default boolean delaysArrivals() {
+        return false;
+    }
+
+    /** Returns the time until the next datagram that {@code socket} has read counts as arrived, or Long.MAX_VALUE. */
+    default long getArrivalDelayNanos(Channel socket) {
+        return Long.MAX_VALUE;
+    }
+
     /** Called before {@code connection} connects to {@code peer}. */
     default void addOutboundConnection(Channel connection, int peer) {}
 

@@ -5,93 +5,39 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets an event loop sleep through arrivals and timers until its receiver's next turn, and then read everything at once.
- * Tasks, such as a send, still wake it. See journal/paced-turns.md.
+ * Lets an event loop sleep through arrivals that it need not read yet. Tasks and timers still wake it, and it sleeps only
+ * once its sockets are empty. See journal/critical-path-turns.md.
  */
-final class PacedIoHandler implements IoHandler {
-    /** Bounds the receiver's wait while the sockets never run empty. */
-    private static final int MAX_POLLS_PER_TURN = 4;
-
-    private static final IoHandlerContext NON_BLOCKING = new IoHandlerContext() {
-        @Override
-        public boolean canBlock() {
-            return false;
-        }
-
-        @Override
-        public long delayNanos(long currentTimeNanos) {
-            return 0;
-        }
-
-        @Override
-        public long deadlineNanos() {
-            return -1;
-        }
-    };
-
-    private record Turn(long dueNanos, long intervalNanos, Runnable onReceived) {}
-
+public final class PacedIoHandler implements IoHandler {
     private final IoHandler delegate;
-    private volatile @Nullable Turn requestedTurn;
+    private final LongSupplier getReadDelayNanos;
     private volatile @Nullable Thread parkedThread;
-    private @Nullable Turn finishedTurn;
-    private long finishedNanos;
-    private int pollCount;
-    private boolean hadEvents;
 
-    PacedIoHandler(IoHandler delegate) {
+    /** @param getReadDelayNanos runs on the event loop, and returns for how long arrivals may wait; at most 0 for no wait */
+    public PacedIoHandler(IoHandler delegate, LongSupplier getReadDelayNanos) {
         this.delegate = delegate;
-    }
-
-    /** See {@link Transport#deferReceiving}. Thread-safe. */
-    void deferReceiving(long delayNanos, Runnable onReceived) {
-        requestedTurn = new Turn(System.nanoTime() + delayNanos, delayNanos, onReceived);
+        this.getReadDelayNanos = getReadDelayNanos;
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality") // Each request is finished once.
     public int run(IoHandlerContext context) {
-        Turn turn = requestedTurn;
-        if (turn == null) {
+        long delayNanos = context.canBlock() ? getReadDelayNanos.getAsLong() : 0;
+        if (delayNanos <= 0) {
             return delegate.run(context);
         }
-        if (turn == finishedTurn) {
-            // Under load, the receiver is about to request its next turn.
-            return parkUntil(finishedNanos + turn.intervalNanos, context) ? 0 : delegate.run(context);
+        int eventCount = delegate.run(FixedWait.NONE);
+        if (eventCount == 0) {
+            parkedThread = Thread.currentThread();
+            if (context.canBlock()) {
+                LockSupport.parkNanos(Math.min(delayNanos, context.delayNanos(System.nanoTime())));
+            }
+            parkedThread = null;
         }
-        if (parkUntil(turn.dueNanos, context)) {
-            pollCount = 0;
-            return 0;
-        }
-        // The loop runs its tasks and timers between two calls, so those of the last poll have run too.
-        if (pollCount == 0 || (hadEvents && pollCount < MAX_POLLS_PER_TURN)) {
-            pollCount++;
-            int eventCount = delegate.run(NON_BLOCKING);
-            hadEvents = eventCount > 0;
-            return eventCount;
-        }
-        pollCount = 0;
-        finishedTurn = turn;
-        finishedNanos = System.nanoTime();
-        turn.onReceived.run();
-        return 0;
-    }
-
-    /** Returns false if {@code deadlineNanos} has passed. Otherwise it may return early. */
-    private boolean parkUntil(long deadlineNanos, IoHandlerContext context) {
-        long delayNanos = deadlineNanos - System.nanoTime();
-        if (delayNanos <= 0) {
-            return false;
-        }
-        parkedThread = Thread.currentThread();
-        if (context.canBlock()) {
-            LockSupport.parkNanos(delayNanos);
-        }
-        parkedThread = null;
-        return true;
+        return eventCount;
     }
 
     @Override

@@ -110,7 +110,7 @@ final class PeerListener {
         channel.deregister()
                 .addListener(_ -> loop.register(channel).addListener(registration -> {
                     if (registration.isSuccess() && socket != null) {
-                        addStream(socket, streamFactory.get(), hello.lane(), channel, onReady);
+                        addStream(socket, streamFactory.get(), hello, channel, onReady);
                     } else if (registration.isSuccess()) {
                         onReady.run();
                     }
@@ -118,12 +118,13 @@ final class PeerListener {
     }
 
     private void addStream(
-            DatagramListener socket, InboundStream stream, Transport.Lane lane, Channel channel, Runnable onReady) {
+            DatagramListener socket, InboundStream stream, Hello hello, Channel channel, Runnable onReady) {
         socket.getBinding().addListener(binding -> {
             if (binding.isSuccess()) {
                 socket.addStream(stream);
-                if (lane == Transport.Lane.CONSENSUS) {
-                    socket.dedicateSocket(stream);
+                if (hello.lane() == Transport.Lane.CONSENSUS) {
+                    socket.dedicateSocket(
+                            stream, opened -> endpoint.loops().addConsensusSocket(hello.sender(), opened));
                 }
                 channel.eventLoop().execute(onReady);
             } else {

@@ -40,11 +40,10 @@ public interface Transport extends AutoCloseable {
     default void updatePeers(Map<Integer, InetSocketAddress> members, IntPredicate isRemoved) {}
 
     /**
-     * Says that the receiver needs no consensus message for {@code delayMicros}, which saves a wake-up per arrival. The
-     * transport then delivers what has arrived, and calls {@code onReceived}. That can be late, or be omitted, if nothing
-     * has arrived. A later call replaces this one. Thread-safe.
+     * Lets the transport delay the consensus messages of all but the critical peers by up to {@code delayMicros}, which saves a
+     * wake-up per arrival. A later call replaces this one. Thread-safe.
      */
-    default void deferReceiving(long delayMicros, Runnable onReceived) {}
+    default void deferReceiving(long delayMicros, IntPredicate isCritical) {}
 
     /** Limits the queues and datagram windows of all peers and lanes together. A queue can exceed that by 256 KiB and one message, and a window by 2 MiB. */
     default void setMaxQueuedBytes(long byteCount) {}

@@ -99,38 +99,6 @@ class DeliveryTest {
     }
 
     @Test
-    void deliversDeferredMessagesBeforeItsCallback() throws InterruptedException {
-        receiver.transport().close();
-        long delayMicros = 300_000;
-        try (Transport transport = Transports.create(cluster.createOptions(0, credentials.get(0)), carrier)) {
-            var node = new Node(transport, new LinkedBlockingQueue<>());
-            transport.start((peer, message) -> {
-                long nowNanos = System.nanoTime();
-                if (message.length == 7) {
-                    transport.deferReceiving(
-                            delayMicros, () -> node.inbox().add(new TestCluster.Received(0, new byte[9], 0)));
-                }
-                node.inbox().add(new TestCluster.Received(peer, message, nowNanos));
-            });
-            sender.waitUntilConnected(0, node, Lane.CONSENSUS);
-            node.waitUntilConnected(1, sender, Lane.CONSENSUS);
-            sender.transport().send(0, Lane.CONSENSUS, createMessage(7));
-            long deferredNanos = node.takeMessage().receiveNanos();
-
-            transport.send(1, Lane.CONSENSUS, createMessage(30));
-            assertThat(sender.takeMessage().message()).hasSize(30);
-            sender.transport().send(0, Lane.CONSENSUS, createMessage(50));
-            boolean isSentInTime = System.nanoTime() - deferredNanos < delayMicros * 1000 / 3;
-
-            TestCluster.Received first = node.takeMessage();
-            TestCluster.Received second = node.takeMessage();
-            TestCluster.Received message = first.peer() == 1 ? first : second;
-            assertThat(message.receiveNanos() - deferredNanos).isGreaterThanOrEqualTo(delayMicros * 1000);
-            assertThat(isSentInTime ? first : message).isSameAs(message);
-        }
-    }
-
-    @Test
     void deliversConsensusMessagesWhileReceiverOfBulkLaneIsBusy() throws InterruptedException {
         receiver.transport().close();
         var busyStarted = new CountDownLatch(1);

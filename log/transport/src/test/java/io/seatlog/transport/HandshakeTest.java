@@ -146,7 +146,7 @@ class HandshakeTest {
         CertificateAuthority authority = createAuthority("trusted");
         startNode(cluster.createOptions(0, authority.issueCredentials(0, "a", List.of())));
         PeerTls tls = new PeerTls(cluster.clusterId, 2, authority.issueCredentials(2, "c", List.of()));
-        try (EventLoops loops = new EventLoops(cluster.createOptions(0, null))) {
+        try (EventLoops loops = new EventLoops(cluster.createOptions(0, null), Network.REAL)) {
             var channel = loops.createTcpClient(loops.getDatagramLoop())
                     .handler(new ChannelInboundHandlerAdapter())
                     .connect(cluster.addresses.getFirst())

@@ -39,6 +39,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ final class EpochProcess implements Environment, History.Target {
     private final Context context;
     private final EnvelopeDecoder decoder;
     private final BottleneckCosts bottleneckCosts;
+    private final DeferredArrivals arrivals;
     private final List<SimulatedThread<?>> threads = new ArrayList<>();
     private final Queue<Snapshot> queuedSnapshots = new ArrayDeque<>();
     private final ObservingListener listener;
@@ -71,6 +73,7 @@ final class EpochProcess implements Environment, History.Target {
         Scenario scenario = context.scenario();
         host.printEvent("starts with lookahead " + config.lookahead());
         decoder = new EnvelopeDecoder(scenario.getReplicaCount());
+        arrivals = new DeferredArrivals(context.scheduler());
         bottleneckCosts = new BottleneckCosts(host);
         inventory = new Inventory(scenario.seatCount(), RandomCommands.CATALOG_SEATS);
         CatalogChecker catalog = observer.executions.getCatalog();
@@ -123,7 +126,8 @@ final class EpochProcess implements Environment, History.Target {
                         () -> "R" + senderId + "->R" + host.index + " e"
                                 + envelope.epoch().number(),
                         envelope.messages());
-        observer.bugs.deliverEnvelope(senderId, envelope, host.index, pipeline, packet.length);
+        arrivals.addArrival(
+                senderId, () -> observer.bugs.deliverEnvelope(senderId, envelope, host.index, pipeline, packet.length));
     }
 
     void stop() {
@@ -165,8 +169,8 @@ final class EpochProcess implements Environment, History.Target {
     }
 
     @Override
-    public void deferMessages(long delayMicros, Runnable onReceived) {
-        context.scheduler().schedule(delayMicros, onReceived);
+    public void deferMessages(long delayMicros, IntPredicate isCritical) {
+        arrivals.startDeferral(delayMicros, isCritical);
     }
 
     @Override
@@ -177,6 +181,7 @@ final class EpochProcess implements Environment, History.Target {
     @Override
     public void sendMessage(Output.Transmission transmission, byte[] message) {
         if (!isStopped) {
+            arrivals.recordSend();
             observer.onEnvelopeSent(host, transmission.envelope());
             network.sendPacket(host.index, transmission.peer(), transmission.isBulk(), message);
         }

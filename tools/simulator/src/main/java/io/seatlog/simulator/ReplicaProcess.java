@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** One run of a replica, from its start to its crash: the production pipeline on simulated threads, clocks and links. */
@@ -53,6 +54,7 @@ final class ReplicaProcess implements Environment, History.Target {
     private final Machine machine;
     private final Network network;
     private final BottleneckCosts bottleneckCosts;
+    private final DeferredArrivals arrivals;
     private final ReplicaCore core;
     private final Pipeline pipeline;
     private final ExecutionChecker.ReplicaView executionView;
@@ -70,6 +72,7 @@ final class ReplicaProcess implements Environment, History.Target {
         this.context = machine.context;
         this.machine = machine;
         this.network = network;
+        arrivals = new DeferredArrivals(context.scheduler());
         bottleneckCosts = new BottleneckCosts(machine);
         Scenario scenario = context.scenario();
         SeededRandom random = context.random();
@@ -162,7 +165,7 @@ final class ReplicaProcess implements Environment, History.Target {
         context.trace().printMessages(() -> "R" + sender + "->R" + machine.index, envelope.messages());
         roundTripMeter.onEnvelope(sender, envelope);
         storeCredit.onEnvelopeReceived(sender, envelope, readMonotonicMicros());
-        pipeline.receiveEnvelope(sender, envelope, byteCount);
+        arrivals.addArrival(sender, () -> pipeline.receiveEnvelope(sender, envelope, byteCount));
     }
 
     void startRecovery(int coordinator, long through) {
@@ -195,13 +198,13 @@ final class ReplicaProcess implements Environment, History.Target {
     }
 
     @Override
-    public long readWallMicros() {
-        return machine.getWallMicros();
+    public void deferMessages(long delayMicros, IntPredicate isCritical) {
+        arrivals.startDeferral(hasRelayedRoute() ? 0 : delayMicros, isCritical);
     }
 
     @Override
-    public void deferMessages(long delayMicros, Runnable onReceived) {
-        context.scheduler().schedule(delayMicros, onReceived);
+    public long readWallMicros() {
+        return machine.getWallMicros();
     }
 
     @Override
@@ -216,6 +219,7 @@ final class ReplicaProcess implements Environment, History.Target {
 
     @Override
     public void sendMessage(Output.Transmission transmission, byte[] message) {
+        arrivals.recordSend();
         bottleneckCosts.queueTransmission(transmission, () -> {
             if (!isStopped) {
                 checkers.onEnvelopeSent(machine.index, transmission.envelope());

@@ -71,9 +71,6 @@ class DegradedMinorityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the recovery of the slow replicas' instances can outlast the request deadline",
-            withExceptions = AssertionError.class)
     void busyReplicasExecuteEverythingBesideTwoSlowDisks() {
         for (int slowMask : new int[] {SYDNEY_AND_FRANKFURT_MASK, DEGRADED_MASK}) {
             for (int syncMillis : new int[] {600, 500, 700}) {

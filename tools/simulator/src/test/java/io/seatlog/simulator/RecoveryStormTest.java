@@ -16,7 +16,6 @@ import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The bench scenario recovery-storm-unbatched at a tenth of its rate, and of the admission headroom of 12 cores. The executor
@@ -43,9 +42,6 @@ class RecoveryStormTest {
 
     /** Survivors on 12 shared cores took about 4.5 s for 50,000 instances, a tenth of which is 1,100 per second. */
     @Test
-    @ExpectedToFail(
-            value = "admission accepts more single-command instances than the survivors recover and execute in 5 s",
-            withExceptions = AssertionError.class)
     void answersWithinFiveSecondsWithInsufficientCpu() {
         runStorm(1_100);
 

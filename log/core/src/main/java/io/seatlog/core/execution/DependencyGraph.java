@@ -1,5 +1,6 @@
 package io.seatlog.core.execution;
 
+import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
 import io.seatlog.core.model.ConflictIndex;
 import io.seatlog.core.model.ConflictKeys;
@@ -50,15 +51,19 @@ final class DependencyGraph {
     private final Map<InstanceId, EdgeSearch> pausedSearches = new HashMap<>();
     private final Queue<Node> nodesToSearch = new ArrayDeque<>();
     private final Queue<Component<Node>> componentsToResume = new ArrayDeque<>();
+    private final long[] countedThrough;
     private final BatchReader reader = new BatchReader();
     private TimestampVector knownThrough;
     private int largestComponentSize;
     private int nodeCount;
     private long commandCount;
+
+    /** Covers the nodes up to {@link #countedThrough} of their coordinator. */
     private long keyCount;
 
     DependencyGraph(int replicaCount, long watermark) {
         knownThrough = TimestampVector.create(replicaCount, _ -> watermark);
+        countedThrough = new long[replicaCount];
         for (int coordinator = 0; coordinator < replicaCount; coordinator++) {
             timelines.add(new Timeline<>());
             indexes.add(new ConflictIndex<>());
@@ -69,11 +74,7 @@ final class DependencyGraph {
     }
 
     Node addProposal(Proposal proposal) {
-        var node = new Node(
-                proposal,
-                reader.load(proposal.batch()).getTotalKeyCount()
-                        + proposal.batch().commandCount());
-        keyCount += node.keyCount;
+        var node = new Node(proposal);
         nodeCount++;
         commandCount += proposal.batch().commandCount();
         getTimeline(node.id.coordinator()).add(node);
@@ -251,9 +252,21 @@ final class DependencyGraph {
         componentsToResume.add(node.component);
     }
 
+    private long countKeys() {
+        for (int coordinator = 0; coordinator < countedThrough.length; coordinator++) {
+            for (Node node : getTimeline(coordinator).listEntries(countedThrough[coordinator], Long.MAX_VALUE)) {
+                Batch batch = node.proposal.batch();
+                node.keyCount = reader.load(batch).getTotalKeyCount() + batch.commandCount();
+                keyCount += node.keyCount;
+                countedThrough[coordinator] = node.timestamp;
+            }
+        }
+        return keyCount;
+    }
+
     /** Returns null if the node has to wait for a proposal that it covers, or until it is needed. */
     private @Nullable EdgeSearch startEdgeSearch(Node node) {
-        if (node.isSpeculative && keyCount > MAX_SPECULATIVE_KEYS) {
+        if (node.isSpeculative && countKeys() > MAX_SPECULATIVE_KEYS) {
             node.isActive = false;
             return null;
         }

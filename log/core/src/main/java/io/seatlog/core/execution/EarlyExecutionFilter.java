@@ -1,5 +1,6 @@
 package io.seatlog.core.execution;
 
+import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
 import io.seatlog.core.model.ConflictKeys;
 import java.util.ArrayDeque;
@@ -71,11 +72,19 @@ final class EarlyExecutionFilter {
             long bound = graph.findPredecessorBound(node, coordinator);
             for (Node predecessor : timeline.listEntries(markedThrough[coordinator], bound)) {
                 startSequence(predecessor);
-                for (long key : ConflictKeys.listKeys(reader.load(predecessor.proposal.batch()))) {
-                    markKey(key);
-                }
+                markAllKeys(predecessor.proposal.batch());
             }
             markedThrough[coordinator] = Math.max(markedThrough[coordinator], bound);
+        }
+    }
+
+    private void markAllKeys(Batch batch) {
+        long[] keys = reader.load(batch).getAllKeys();
+        for (int index = reader.getTotalKeyCount() - 1; index >= 0; index--) {
+            markKey(keys[index]);
+        }
+        for (int index = 0; index < batch.commandCount(); index++) {
+            markKey(ConflictKeys.getRequestKey(reader.moveTo(index)));
         }
     }
 

@@ -261,7 +261,8 @@ public final class Executor {
     /** A backlog can take seconds, during which the listener would otherwise see no watermark. */
     private void executeInstance(Node node) {
         orderCommands(node, null);
-        if (++instancesSinceWatermark >= MAX_INSTANCES_PER_WATERMARK) {
+        // Clients wait for an own instance, and the instances behind it would delay its results.
+        if (++instancesSinceWatermark >= MAX_INSTANCES_PER_WATERMARK || (isOwn(node.id) && !isRateHigh)) {
             advanceWatermark();
         }
     }

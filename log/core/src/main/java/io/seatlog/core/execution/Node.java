@@ -27,12 +27,11 @@ final class Node extends Timeline.Entry {
 
     final Component<Node> component = new Component<>(this);
 
-    /** Includes the request IDs. */
-    final int keyCount;
+    /** Includes the request IDs. It is 0 until the graph needs it, since counting decodes the batch. */
+    int keyCount;
 
-    Node(Proposal proposal, int keyCount) {
+    Node(Proposal proposal) {
         super(proposal);
-        this.keyCount = keyCount;
     }
 
     /** Whether this instance is committed and covers every earlier one. */

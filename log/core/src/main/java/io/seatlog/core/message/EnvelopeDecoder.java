@@ -238,7 +238,8 @@ public final class EnvelopeDecoder {
                 readFlag() ? new Announcement(readInterval(), readValue(), readValue()) : null,
                 readFlag(),
                 readInt((1 << replicaCount) - 1),
-                new Message.LoadReport(new StageDelay(readValue(), readValue()), readValue()),
+                new Message.LoadReport(
+                        new StageDelay(readValue(), readValue()), readValue(), readInt((1 << replicaCount) - 1)),
                 new Message.TableReport(readValue(), readValue(), readFlag()),
                 new Message.BacklogReport(readFlag(), readFlag()),
                 readValue(),

@@ -208,6 +208,7 @@ public final class EnvelopeEncoder {
                 .writeValues(heartbeat.stuckMask(), delay.totalMicros(), delay.queueingMicros())
                 .writeValues(
                         heartbeat.load().commandRate(),
+                        heartbeat.load().criticalMask(),
                         heartbeat.table().byteCount(),
                         heartbeat.table().maxBytes())
                 .writeFlag(heartbeat.table().isFull())

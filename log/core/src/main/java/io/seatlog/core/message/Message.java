@@ -199,9 +199,12 @@ public sealed interface Message {
         public static final BacklogReport NONE = new BacklogReport(false, false);
     }
 
-    /** @param commandRate the commands per second that the sender has recently proposed */
-    record LoadReport(StageDelay delay, long commandRate) {
-        public static final LoadReport IDLE = new LoadReport(StageDelay.NONE, 0);
+    /**
+     * @param commandRate the commands per second that the sender has recently proposed
+     * @param criticalMask the acceptors for whose replies the sender's commits wait
+     */
+    record LoadReport(StageDelay delay, long commandRate, int criticalMask) {
+        public static final LoadReport IDLE = new LoadReport(StageDelay.NONE, 0, 0);
     }
 
     /**

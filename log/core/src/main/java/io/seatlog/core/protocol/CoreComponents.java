@@ -18,6 +18,7 @@ import io.seatlog.core.model.Seal;
 import io.seatlog.core.protocol.admission.AdmissionController;
 import io.seatlog.core.protocol.admission.ClusterLoad;
 import io.seatlog.core.protocol.admission.ExecutionWindow;
+import io.seatlog.core.protocol.admission.InstanceWindow;
 import io.seatlog.core.protocol.admission.Readiness;
 import io.seatlog.core.protocol.admission.StormDetector;
 import io.seatlog.core.protocol.admission.Submissions;
@@ -169,6 +170,7 @@ final class CoreComponents {
                 tableLimit,
                 new StormDetector(store, detector, clock),
                 new ExecutionWindow(config, store),
+                new InstanceWindow(config, store),
                 submissions,
                 proposer,
                 clock,

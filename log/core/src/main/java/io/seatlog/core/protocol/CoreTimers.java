@@ -4,6 +4,7 @@ import io.seatlog.command.Batch;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.protocol.runtime.CriticalPeers;
 import io.seatlog.core.protocol.runtime.Timeouts;
 
 /** Runs the periodic work of one replica in one epoch, and proposes its queued commands. */
@@ -14,6 +15,7 @@ final class CoreTimers {
     private static final int MAX_PROPOSALS_PER_TURN = 250;
 
     private final CoreComponents parts;
+    private final TurnPacing pacing;
     private boolean hasWarmedUp;
     private boolean isRelaying;
     private long proposedAt;
@@ -21,10 +23,10 @@ final class CoreTimers {
     private long checkedAt;
     private long repairedAt;
     private long cleanedAt;
-    private long turnIntervalMicros;
 
     CoreTimers(CoreComponents parts) {
         this.parts = parts;
+        pacing = new TurnPacing(parts.config, parts.detector);
     }
 
     void continueFrom(CoreTimers previous) {
@@ -39,8 +41,18 @@ final class CoreTimers {
         hasWarmedUp = true;
     }
 
-    long getTurnIntervalMicros() {
-        return turnIntervalMicros;
+    /** Where turns are as rare as batches, the next one is aligned with the next batch. */
+    long getTurnIntervalMicros(int factor) {
+        long intervalMicros = pacing.getIntervalMicros() * factor;
+        long batchDelayMicros = nextProposalAt - parts.clock.getMonotonicMicros();
+        if (intervalMicros < Timeouts.MIN_BATCH_INTERVAL) {
+            return intervalMicros;
+        }
+        return parts.submissions.hasQueuedCommands() ? batchDelayMicros : Math.max(intervalMicros, batchDelayMicros);
+    }
+
+    CriticalPeers getCriticalPeers() {
+        return pacing.getCriticalPeers();
     }
 
     /** Proposes the queued commands and runs what is due. */
@@ -49,7 +61,7 @@ final class CoreTimers {
         long now = parts.clock.getMonotonicMicros();
         boolean isLearner = parts.config.isLearner();
         boolean isHeartbeatDue = now >= parts.heartbeats.getDueTime(parts.policy, proposedAt);
-        if (isHeartbeatDue || now - checkedAt >= Timeouts.CHECK_INTERVAL) {
+        if (isHeartbeatDue || now + pacing.getIntervalMicros() / 2 - checkedAt >= Timeouts.CHECK_INTERVAL) {
             checkedAt = now;
             if (isLearner) {
                 runLearnerChecks();
@@ -68,6 +80,7 @@ final class CoreTimers {
             parts.heartbeats.sendHeartbeats(
                     parts.policy.isOn(),
                     parts.trigger.getStuckMask(),
+                    getCriticalPeers().acceptorMask(),
                     backlog,
                     parts.backlogLimit.isSuspended(),
                     isLearner ? parts.learnerProgress.hasCaughtUp() : isWarm());
@@ -75,9 +88,7 @@ final class CoreTimers {
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
             cleanedAt = now;
-            turnIntervalMicros = Math.min(
-                    parts.detector.getQuorumRoundTripMicros() / Timeouts.TURNS_PER_ROUND_TRIP,
-                    Timeouts.MAX_TURN_INTERVAL);
+            pacing.updateEstimates();
             parts.submissions.expireFlights(now, hasLongRoutes() ? now - Timeouts.LONG_ROUTE_DEADLINE : now);
             parts.learner.removeDecided();
             parts.comparison.runChecks();
@@ -99,7 +110,7 @@ final class CoreTimers {
     private void runChecks() {
         parts.rejoin.runChecks(
                 parts.decisionMonitor.checkDecisionsPossible(parts.rejoin.isVoting()),
-                parts.load.computeCurrentSyncDelayMicros());
+                Math.max(parts.load.computeCurrentSyncDelayMicros(), parts.allocator.getSlowDiskLeadMicros() / 2));
         parts.clock.adjustOffset();
         parts.detector.updateSuspicions(
                 parts.inbox.getDeferredMask(),

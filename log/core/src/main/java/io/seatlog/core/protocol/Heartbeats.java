@@ -78,11 +78,20 @@ final class Heartbeats {
     }
 
     void sendHeartbeats(
-            boolean isLookaheadOn, int stuckMask, BacklogReport backlog, boolean isSuspended, boolean isWarm) {
+            boolean isLookaheadOn,
+            int stuckMask,
+            int criticalMask,
+            BacklogReport backlog,
+            boolean isSuspended,
+            boolean isWarm) {
         long now = clock.getMonotonicMicros();
         sentAt = now;
         clockExchange.sendReports();
         long leadMicros = rejoin.isVoting() && !isSuspended ? lead.updateLead() : 0;
+        if (allocator.getSlowDiskLeadMicros() > 0 && detector.getSuspectedMask() == 0) {
+            // A later timestamp could leave the synced reservation, and its proposal would then wait for the disk.
+            leadMicros = Math.min(leadMicros, Timeouts.SLOW_SYNC);
+        }
         if (isLookaheadOn && leadMicros > 0) {
             allocator.skipTimestamps(clock.getClusterMicros() + leadMicros);
         }
@@ -101,7 +110,7 @@ final class Heartbeats {
                             announcement,
                             hasQuorum,
                             stuckMask,
-                            load.createReport(),
+                            load.createReport(criticalMask),
                             tableLimit.createReport(),
                             backlog,
                             store.getTruncatedThrough(),

@@ -3,6 +3,7 @@ package io.seatlog.replica.pipeline;
 import io.seatlog.command.Epoch;
 import io.seatlog.core.protocol.runtime.Output;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 
 /** The processors, clocks and links of a machine, real or simulated. */
 public interface Environment {
@@ -21,7 +22,7 @@ public interface Environment {
     void sendMessage(Output.Transmission transmission, byte[] message);
 
     /** See {@link io.seatlog.transport.Transport#deferReceiving}. */
-    default void deferMessages(long delayMicros, Runnable onReceived) {}
+    default void deferMessages(long delayMicros, IntPredicate isCritical) {}
 
     /** See {@link io.seatlog.transport.Transport#getQueueDelayMicros}. */
     default long getLinkDelayMicros(int peer) {

@@ -2,7 +2,7 @@ package io.seatlog.replica.pipeline;
 
 /** Lengthens the turns of a light load, whose CPU time is nearly all their fixed cost. See journal/paced-turns.md. */
 final class LoadMeter {
-    private static final int LIGHT_LOAD_FACTOR = 4;
+    private static final int LIGHT_LOAD_FACTOR = 2;
     private static final long WINDOW_MICROS = 50_000;
 
     /** About 30,000 commands/s. */

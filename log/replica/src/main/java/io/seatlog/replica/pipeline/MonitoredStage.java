@@ -51,6 +51,11 @@ final class MonitoredStage<T> implements Stage<T>, StageQueue<T> {
         queue.wakeUp();
     }
 
+    @Override
+    public void runStep() {
+        queue.runStep();
+    }
+
     boolean hasQueuedItems() {
         return !arrivalTimes.isEmpty();
     }

@@ -104,6 +104,11 @@ public final class Pipeline implements CommandLog {
     }
 
     @Override
+    public long getSubmissionSlackMicros() {
+        return protocol.getSubmissionSlackMicros();
+    }
+
+    @Override
     public boolean isHedgingAdvised() {
         long now = environment.readMonotonicMicros();
         return isStopping

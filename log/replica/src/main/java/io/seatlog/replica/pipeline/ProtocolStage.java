@@ -9,8 +9,11 @@ import io.seatlog.core.execution.ExecutorOutput;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.core.protocol.runtime.CriticalPeers;
+import io.seatlog.core.protocol.runtime.CriticalPeers.Urgency;
 import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.core.protocol.runtime.SnapshotPriority;
+import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -20,13 +23,19 @@ import java.util.stream.IntStream;
 /** Owns the {@link ReplicaCore}, and limits what enters the pipeline. Only {@link #step} is bound to the stage's thread. */
 final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
-    /** A turn waits this long for the environment to deliver the deferred messages. */
-    private static final long DELIVERY_TIMEOUT_MICROS = 1_000;
-
     /** A shorter pause saves no wake-up. */
     private static final long MIN_PAUSE_MICROS = 200;
 
-    record Input(int byteCount, Consumer<ReplicaCore> action) {}
+    private static final long NO_PAUSE = 0;
+
+    /** Lets the transport sleep until the next turn has been synced, and wakes it to send. */
+    private static final long DEFERRAL_MARGIN_MICROS = 2_000;
+
+    /** For this long after an exceptional message, the transport defers nothing, since a failover may follow. */
+    private static final long EXCEPTIONAL_HOLD_MICROS = 500_000;
+
+    /** @param endsPause whether the next turn starts with this input */
+    record Input(int byteCount, boolean endsPause, Consumer<ReplicaCore> action) {}
 
     private final Environment environment;
     private final Supplier<StageDelay> stageDelay;
@@ -45,14 +54,13 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile long clusterOffsetMicros;
     private volatile long syncedPosition;
     private volatile Epoch epoch;
+    private volatile CriticalPeers criticalPeers;
     private ReplicaCore core;
     private long coreMonotonicMicros;
+    private long exceptionalUntilMicros;
 
-    /** While true, a timer ensures the next turn, so commands and messages wake no thread. */
-    private volatile boolean isPaused;
-
-    private volatile boolean isTurnDue;
-    private long pauseDeadlineMicros;
+    /** Until then, commands and most messages wake no thread. */
+    private volatile long pauseEndMicros = NO_PAUSE;
 
     /**
      * @param stageDelay returns the delay of the slowest stage
@@ -74,13 +82,15 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         advanceTime(ClockReading.readClocks(environment));
         announceEpoch();
         core.start();
+        criticalPeers = core.getCriticalPeers();
         clusterOffsetMicros = core.getClusterOffsetMicros();
         publisher = new StatusPublisher(() -> this.core.getStatus());
         queue = new MonitoredStage<>(environment, this);
     }
 
     void submitCommands(Batch commands, boolean isRetry, Consumer<Results> listener) {
-        if (!offerInput(new Input(commands.getByteCount(), current -> current.submit(commands, isRetry, listener)))) {
+        var input = new Input(commands.getByteCount(), isRetry, current -> current.submit(commands, isRetry, listener));
+        if (!offerInput(input)) {
             uncountedRefusals.addAndGet(commands.commandCount());
             listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), Outcome.OVERLOADED));
         }
@@ -92,6 +102,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     long getCredits() {
         return credits;
+    }
+
+    long getSubmissionSlackMicros() {
+        return Math.max(0, pauseEndMicros - environment.readMonotonicMicros());
     }
 
     long getHedgingDelayMicros() {
@@ -108,14 +122,22 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     void receiveEnvelope(int peer, Envelope envelope, int byteCount) {
         if (!idleHeartbeats.offerEnvelope(peer, envelope, () -> ClockReading.readClocks(environment))) {
-            offerInput(new Input(byteCount, current -> current.receive(peer, envelope)));
+            Urgency urgency = criticalPeers.classifyEnvelope(peer, envelope);
+            var input =
+                    new Input(byteCount, urgency == Urgency.EXCEPTIONAL, current -> current.receive(peer, envelope));
+            if (offerInput(input) && urgency == Urgency.CRITICAL && isPaused()) {
+                queue.runStep();
+            }
         }
     }
 
     void addExecutorOutput(ExecutorOutput output) {
-        var input = new Input(0, current -> current.onExecutorOutput(output));
+        var input = new Input(0, false, current -> current.onExecutorOutput(output));
         if (output instanceof ExecutorOutput.Progress) {
             queue.addWithoutWakeup(input);
+        } else if (output instanceof ExecutorOutput.Executed && isPaused()) {
+            queue.addForScheduledStep(input);
+            queue.runStep();
         } else {
             queue.add(input);
         }
@@ -126,7 +148,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     }
 
     void addAction(Consumer<ReplicaCore> action) {
-        queue.add(new Input(0, action));
+        queue.add(new Input(0, false, action));
     }
 
     void stopAdmission() {
@@ -168,7 +190,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     @Override
     public long step(List<Input> inputs) {
-        boolean continuesPause = isPaused && !isTurnDue && environment.readMonotonicMicros() < pauseDeadlineMicros;
+        boolean continuesPause = environment.readMonotonicMicros() < pauseEndMicros;
         for (var entry = idleHeartbeats.pollEntry(); entry != null; entry = idleHeartbeats.pollEntry()) {
             advanceTime(entry.arrival());
             core.receive(entry.peer(), entry.envelope());
@@ -178,14 +200,23 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
             backlogBytes.addAndGet(-input.byteCount);
             loadMeter.addBytes(input.byteCount, coreMonotonicMicros);
             input.action.accept(core);
+            if (input.endsPause) {
+                continuesPause = false;
+                exceptionalUntilMicros = coreMonotonicMicros + EXCEPTIONAL_HOLD_MICROS;
+            }
         }
-        // The executor's results are answered at once. All other effects wait for the end of the turn.
-        return continuesPause ? pauseDeadlineMicros - environment.readMonotonicMicros() : finishTurn();
+        if (!continuesPause) {
+            return finishTurn();
+        }
+        Output output = core.takeCriticalOutput();
+        if (output != null) {
+            onOutput.accept(output);
+        }
+        return pauseEndMicros - environment.readMonotonicMicros();
     }
 
     private long finishTurn() {
-        isPaused = false;
-        isTurnDue = false;
+        pauseEndMicros = NO_PAUSE;
         core.countRefusedCommands(uncountedRefusals.getAndSet(0));
         core.setDelays(stageDelay.get(), environment::getLinkDelayMicros);
         core.setRelaying(environment.hasRelayedRoute());
@@ -193,7 +224,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         core.runTimers();
         snapshotPriority = core.getSnapshotPriority();
         Output output = core.takeOutput();
+        long pauseMicros = output.isEmpty() ? 0 : computePauseMicros();
         if (!output.isEmpty()) {
+            // The output wakes the transport, which must know by then for how long it may sleep.
+            deferMessages(output, pauseMicros);
             onOutput.accept(output);
         }
         ReplicaCore successor = core.advanceEpoch();
@@ -205,24 +239,36 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         long now = environment.readMonotonicMicros();
         overloadCutoffMillis = core.getOverloadCutoffMillis();
         credits = core.getCredits();
+        criticalPeers = core.getCriticalPeers();
         hedgingDelayMicros = core.getHedgingDelayMicros();
         clusterOffsetMicros = core.getClusterOffsetMicros();
         idleHeartbeats.setIdle(core.isIdle());
         publisher.publishIfDue(now);
-        long intervalMicros = core.getTurnIntervalMicros() * loadMeter.getIntervalFactor(now);
-        long pauseMicros = coreMonotonicMicros + intervalMicros - now;
-        if (output.isEmpty() || pauseMicros < MIN_PAUSE_MICROS) {
+        long remainingMicros = coreMonotonicMicros + pauseMicros - now;
+        if (remainingMicros < MIN_PAUSE_MICROS) {
             return queue.hasQueuedItems() ? 0 : core.getNextDeadline() - now;
         }
-        isPaused = true;
-        pauseDeadlineMicros = now + pauseMicros + DELIVERY_TIMEOUT_MICROS;
-        environment.deferMessages(pauseMicros, this::endPause);
-        return pauseDeadlineMicros - now;
+        pauseEndMicros = now + remainingMicros;
+        return remainingMicros;
     }
 
-    private void endPause() {
-        isTurnDue = true;
-        queue.wakeUp();
+    /** Counts from the start of the turn. */
+    private long computePauseMicros() {
+        return core.getTurnIntervalMicros(loadMeter.getIntervalFactor(coreMonotonicMicros));
+    }
+
+    private void deferMessages(Output output, long pauseMicros) {
+        for (Output.Transmission transmission : output.transmissions()) {
+            if (criticalPeers.classifyEnvelope(transmission.peer(), transmission.envelope()) == Urgency.EXCEPTIONAL) {
+                exceptionalUntilMicros = coreMonotonicMicros + EXCEPTIONAL_HOLD_MICROS;
+            }
+        }
+        boolean canDefer = pauseMicros >= Timeouts.MIN_BATCH_INTERVAL && coreMonotonicMicros >= exceptionalUntilMicros;
+        environment.deferMessages(canDefer ? pauseMicros + DEFERRAL_MARGIN_MICROS : 0, criticalPeers::containsMember);
+    }
+
+    private boolean isPaused() {
+        return pauseEndMicros != NO_PAUSE;
     }
 
     private void announceEpoch() {
@@ -238,7 +284,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         }
         backlogBytes.addAndGet(input.byteCount);
         queue.addForScheduledStep(input);
-        if (!isPaused) {
+        if (input.endsPause || !isPaused()) {
             queue.wakeUp();
         }
         return true;

@@ -10,6 +10,11 @@ public interface StageQueue<T> {
     /** Causes a step that starts after this call. */
     void wakeUp();
 
+    /** Like {@link #wakeUp}, but an idle stage may step in the calling thread, which saves a wake-up. */
+    default void runStep() {
+        wakeUp();
+    }
+
     /** Adds an item that can wait for the next step. */
     void addWithoutWakeup(T item);
 }

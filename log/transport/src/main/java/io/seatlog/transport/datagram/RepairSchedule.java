@@ -8,6 +8,9 @@ final class RepairSchedule {
     /** While the sender has no new data, repair symbols follow at this interval. */
     static final long TAIL_INTERVAL_NANOS = 4_000_000;
 
+    /** Exceeds the time between two turns of a replica, so that its stream needs no timer on a path without loss. */
+    static final long LOSSLESS_TAIL_INTERVAL_NANOS = 12_000_000;
+
     /** Covering costs CPU time per symbol, so a path without loss for this long gets {@link #LOSSLESS_COVERED_COUNT}. */
     static final long LOSSLESS_NANOS = 10_000_000_000L;
 

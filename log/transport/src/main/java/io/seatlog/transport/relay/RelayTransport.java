@@ -58,9 +58,10 @@ public final class RelayTransport implements Transport {
         relay.sendMessage(peer, lane, message);
     }
 
+    /** Any link can carry a critical peer's messages while routes are relayed. */
     @Override
-    public void deferReceiving(long delayMicros, Runnable onReceived) {
-        direct.deferReceiving(delayMicros, onReceived);
+    public void deferReceiving(long delayMicros, IntPredicate isCritical) {
+        direct.deferReceiving(relay.hasRelayedRoute() ? 0 : delayMicros, isCritical);
     }
 
     /** Covers the first hop of the route. Each forwarder measures its own links. */

@@ -166,6 +166,11 @@ public final class CatalogGate implements CommandLog {
     }
 
     @Override
+    public long getSubmissionSlackMicros() {
+        return log.getSubmissionSlackMicros();
+    }
+
+    @Override
     public boolean isHedgingAdvised() {
         return log.isHedgingAdvised();
     }

@@ -42,6 +42,11 @@ public record FeedGate(CommandLog log, ChangeFeed feed) implements CommandLog {
     }
 
     @Override
+    public long getSubmissionSlackMicros() {
+        return log.getSubmissionSlackMicros();
+    }
+
+    @Override
     public boolean isHedgingAdvised() {
         return log.isHedgingAdvised();
     }

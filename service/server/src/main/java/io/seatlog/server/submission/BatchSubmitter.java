@@ -10,6 +10,11 @@ public interface BatchSubmitter {
     /** Calls {@code onResults} on the event loop, after this method has returned. */
     void submitBatch(Batch batch, boolean isRetry, Consumer<Results> onResults);
 
+    /** Whether another {@code onResults} follows the running one at once. After the last, it calls {@link StreamCodec#flushResults}. */
+    default boolean hasMoreResults() {
+        return false;
+    }
+
     boolean refuseIfOverloaded(int commandCount, long requestMillis);
 
     void recordRefusals(long commandCount);

@@ -16,8 +16,11 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
@@ -32,6 +35,10 @@ public final class Dispatcher implements BatchSubmitter {
         void addCommand(BatchBuilder batch, long requestIdHigh, long requestIdLow) throws InvalidInputException;
     }
 
+    private record Delivery(Results results, Consumer<Results> onResults, long startNanos) {}
+
+    private static final int MAX_DELIVERIES_PER_TASK = 64;
+
     /** Shared by the streams of this loop. */
     public final SeatStreamFormat seatFormat;
 
@@ -44,6 +51,8 @@ public final class Dispatcher implements BatchSubmitter {
     private final ResultDecoder decoder = new ResultDecoder();
     private final SecureRandom random = new SecureRandom();
     private final BatchBuilder requests = new BatchBuilder();
+    private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isDeliveryScheduled = new AtomicBoolean();
     private List<ObjIntConsumer<Results>> callbacks = new ArrayList<>();
     private long clusterTimeMillis;
 
@@ -186,6 +195,7 @@ public final class Dispatcher implements BatchSubmitter {
 
     /** Returns true, and records the refusals, if the {@link ReadTurn} admits no further request. */
     public boolean refuseIfSaturated(int commandCount) {
+        ReadPacer.getCurrentPacer().recordMessage();
         if (ReadTurn.getCurrentTurn().admitCall()) {
             return false;
         }
@@ -225,20 +235,47 @@ public final class Dispatcher implements BatchSubmitter {
     @Override
     public void submitBatch(Batch batch, boolean isRetry, Consumer<Results> onResults) {
         long startNanos = System.nanoTime();
-        Consumer<Results> listener = results -> {
-            try {
-                eventLoop.execute(() -> {
-                    onResults.accept(results);
-                    latencies.recordResults(results, System.nanoTime() - startNanos);
-                });
-            } catch (RejectedExecutionException stopped) {
-                // The front end has closed its connections, so no client waits for these results.
-            }
-        };
+        Consumer<Results> listener = results -> addDelivery(new Delivery(results, onResults, startNanos));
         if (isRetry) {
             log.submitRetries(batch, listener);
         } else {
             log.submit(batch, listener);
+        }
+    }
+
+    @Override
+    public boolean hasMoreResults() {
+        return !deliveries.isEmpty();
+    }
+
+    /** Thread-safe. */
+    private void addDelivery(Delivery delivery) {
+        deliveries.add(delivery);
+        if (isDeliveryScheduled.compareAndSet(false, true)) {
+            try {
+                eventLoop.execute(this::deliverResults);
+            } catch (RejectedExecutionException stopped) {
+                // The front end has closed its connections, so no client waits for these results.
+                deliveries.clear();
+                isDeliveryScheduled.set(false);
+            }
+        }
+    }
+
+    /** It ends after a limited count, so that the loop's other tasks can write the results. */
+    private void deliverResults() {
+        try {
+            for (int count = 0; count < MAX_DELIVERIES_PER_TASK && !deliveries.isEmpty(); count++) {
+                Delivery delivery = deliveries.remove();
+                delivery.onResults.accept(delivery.results);
+                latencies.recordResults(delivery.results, System.nanoTime() - delivery.startNanos);
+            }
+        } finally {
+            isDeliveryScheduled.set(false);
+            if (!deliveries.isEmpty() && isDeliveryScheduled.compareAndSet(false, true)) {
+                eventLoop.execute(this::deliverResults);
+            }
+            streamCodec.flushResults();
         }
     }
 }

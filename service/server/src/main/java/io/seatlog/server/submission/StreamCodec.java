@@ -22,6 +22,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes the messages of SubmitStream in buffers that the streams of one event loop share. It can count the
@@ -90,6 +91,10 @@ public final class StreamCodec {
     private byte[] output = new byte[4 * MAX_COLUMN_BYTES];
     private byte[] input = new byte[1 << 16];
     private int inputLength;
+    private int resultCount;
+
+    /** The session whose results have been added and not sent. */
+    private @Nullable StreamSession owner;
 
     /** Copies {@code message} for {@link #openBatch}, or throws {@link #OVERSIZED_MESSAGE}. */
     BatchHeader readBatch(InputStream message) throws IOException {
@@ -179,6 +184,29 @@ public final class StreamCodec {
         sequences.writeVarint(sequence);
         statuses.writeVarint(status.getNumber());
         details.writeVarint(detail);
+        resultCount++;
+    }
+
+    /** Lets {@code session} add results until {@link #flushResults}. */
+    void claimResults(StreamSession session) {
+        if (!session.equals(owner)) {
+            flushResults();
+            owner = session;
+        }
+    }
+
+    /** Has the session that claimed the results send them. */
+    void flushResults() {
+        StreamSession session = owner;
+        owner = null;
+        if (session != null) {
+            session.flushResults();
+        }
+    }
+
+    /** Discards the added results, because their stream has ended. */
+    void discardResults() {
+        var _ = takeResults();
     }
 
     /** Adds the body of the last result. */
@@ -190,7 +218,7 @@ public final class StreamCodec {
     }
 
     boolean isFull() {
-        return bodies.getLength() >= MAX_BODY_BYTES;
+        return resultCount >= MAX_SUBMISSION_COMMANDS || bodies.getLength() >= MAX_BODY_BYTES;
     }
 
     /** Adds the message of the last result, which is INVALID. */
@@ -206,6 +234,7 @@ public final class StreamCodec {
     InputStream takeResults() {
         ResultBatch suffix = otherFields.build();
         otherFields.clear();
+        resultCount = 0;
         int maxByteCount = 4 * MAX_COLUMN_BYTES + bodies.getLength() + suffix.getSerializedSize();
         if (output.length < maxByteCount) {
             output = new byte[maxByteCount + MAX_COLUMN_BYTES];

@@ -61,6 +61,7 @@ public final class StreamSession {
     private final Transport transport;
     private final OutcomeDecoder decoder;
     private long pendingCommandCount;
+    private int unsentResultCount;
     private long usedCredits;
     private boolean reportsState;
 
@@ -166,7 +167,9 @@ public final class StreamSession {
         if (results.getCount() == 0) {
             return;
         }
+        codec.claimResults(this);
         pendingCommandCount -= results.getCount();
+        unsentResultCount += results.getCount();
         if (results.getOutcome(0) == Outcome.EXECUTED) {
             long nowNanos = clockNanos.getAsLong();
             commitLatency.recordSample(nowNanos - startNanos, nowNanos);
@@ -179,9 +182,22 @@ public final class StreamSession {
                 decoder.decodeEntry(results, entry);
                 addDecodedResult(firstSequence + messageIndexes[results.getCommandIndex(entry)]);
             }
-            sendMessage(0);
         }
-        transport.onPendingCountChanged(-results.getCount());
+        if (!log.hasMoreResults()) {
+            codec.flushResults();
+        }
+    }
+
+    /** The submissions of one batch of the log are answered together, and share a message. */
+    void flushResults() {
+        if (transport.isOpen()) {
+            sendMessage(0);
+        } else {
+            codec.discardResults();
+        }
+        int resultCount = unsentResultCount;
+        unsentResultCount = 0;
+        transport.onPendingCountChanged(-resultCount);
     }
 
     private void addDecodedResult(long sequence) {

@@ -75,6 +75,11 @@ final class ReadinessGate implements CommandLog {
     }
 
     @Override
+    public long getSubmissionSlackMicros() {
+        return log.getSubmissionSlackMicros();
+    }
+
+    @Override
     public boolean isHedgingAdvised() {
         return !isOpen() || log.isHedgingAdvised();
     }

@@ -85,6 +85,33 @@ class StreamSessionTest {
     }
 
     @Test
+    void consecutiveResultsOfOneStreamShareAMessage() throws Exception {
+        var otherCaller = new Caller();
+        caller.sendBatch(createBatch(2));
+        caller.sendBatch(createBatch(3));
+        otherCaller.sendBatch(createBatch(4));
+        caller.sendBatch(createBatch(1));
+
+        log.executeAllBatches();
+
+        assertThat(caller.messages).extracting(ResultBatch::getSequencesCount).containsExactly(5, 1);
+        assertThat(otherCaller.messages)
+                .extracting(ResultBatch::getSequencesCount)
+                .containsExactly(4);
+    }
+
+    @Test
+    void sharedMessageKeepsTheLimitOnResults() throws Exception {
+        log.capacity = 1_000_000;
+        caller.sendBatch(createBatch(3_000));
+        caller.sendBatch(createBatch(3_000));
+
+        log.executeAllBatches();
+
+        assertThat(caller.messages).extracting(ResultBatch::getSequencesCount).containsExactly(4_096, 1_904);
+    }
+
+    @Test
     void onlyNewCommandsUseCredits() throws Exception {
         assertThat(caller.requestState().getCreditLimit()).isEqualTo(WINDOW / 2);
         caller.sendBatch(createBatch(100));
@@ -217,9 +244,22 @@ class StreamSessionTest {
         private final CommandApplier applier = new CommandApplier(new SeatInventory(1), 60_000_000);
         private final Queue<Runnable> executions = new ArrayDeque<>();
         private long inFlightCount;
+        private boolean isExecutingAll;
 
         void executeOldestBatch() {
             executions.remove().run();
+        }
+
+        void executeAllBatches() {
+            isExecutingAll = true;
+            while (!executions.isEmpty()) {
+                executeOldestBatch();
+            }
+        }
+
+        @Override
+        public boolean hasMoreResults() {
+            return isExecutingAll && !executions.isEmpty();
         }
 
         @Override

@@ -31,6 +31,7 @@ public final class AdmissionController {
     private final TableLimit tableLimit;
     private final StormDetector storms;
     private final ExecutionWindow window;
+    private final InstanceWindow instances;
     private final Submissions submissions;
     private final Proposer proposer;
     private final ClusterClock clock;
@@ -55,6 +56,7 @@ public final class AdmissionController {
             TableLimit tableLimit,
             StormDetector storms,
             ExecutionWindow window,
+            InstanceWindow instances,
             Submissions submissions,
             Proposer proposer,
             ClusterClock clock,
@@ -65,6 +67,7 @@ public final class AdmissionController {
         this.tableLimit = tableLimit;
         this.storms = storms;
         this.window = window;
+        this.instances = instances;
         this.submissions = submissions;
         this.proposer = proposer;
         this.clock = clock;
@@ -91,9 +94,13 @@ public final class AdmissionController {
     }
 
     public long getCredits() {
-        return readiness.getState() == State.SERVING
-                ? computeCredits(newCommands, isShedding ? getSheddingQueueMicros() : Timeouts.REQUEST_DEADLINE)
-                : 0;
+        if (readiness.getState() != State.SERVING) {
+            return 0;
+        }
+        return Math.clamp(
+                instances.countFreeCommands() - submissions.getQueuedCommandCount() - newCommands.getCommandCount(),
+                0,
+                computeCredits(newCommands, isShedding ? getSheddingQueueMicros() : Timeouts.REQUEST_DEADLINE));
     }
 
     /** Returns the new commands per second that can be proposed now. */
@@ -173,6 +180,7 @@ public final class AdmissionController {
         readiness.updateState();
         limit.recordDelay(load.getQueueingMicros(), elapsedMicros, isShedding);
         window.updateLimit(now, elapsedMicros, readiness.getExecutionLagMicros(), deadlineMicros);
+        instances.updateCount(clock.getClusterMicros() - readiness.getExecutionLagMicros());
         storms.runChecks();
         if (storms.isRecovering()) {
             limit.restoreHeadroom();
@@ -255,7 +263,8 @@ public final class AdmissionController {
 
     /** Retries are exempt from the window, since no refusal can settle them. */
     private boolean hasRoomForNewCommands() {
-        return hasRoom() && window.hasRoom(submissions.getQueuedCommandCount());
+        long queuedCount = submissions.getQueuedCommandCount();
+        return hasRoom() && window.hasRoom(queuedCount) && queuedCount < instances.countFreeCommands();
     }
 
     /**

@@ -53,8 +53,8 @@ public final class ClusterLoad {
         return ownDelay.totalMicros();
     }
 
-    public LoadReport createReport() {
-        return new LoadReport(ownDelay, ownRate);
+    public LoadReport createReport(int criticalMask) {
+        return new LoadReport(ownDelay, ownRate, criticalMask);
     }
 
     /** Returns by how much a quorum is later than it is in normal operation. */

@@ -169,7 +169,7 @@ public final class TimestampAllocator {
         }
         skipTimestamps(getNextTimestamp() - 1);
         // Early messages need a reservation that is still ahead once a slow disk has synced it.
-        long marginMicros = policy.isUnderLoad() ? Timeouts.RESERVATION_STEP : 0;
+        long marginMicros = policy.isUnderLoad() ? Timeouts.RESERVATION_STEP + getSlowDiskLeadMicros() : 0;
         if (extendWithinLimit(marginMicros) > reservedThrough) {
             reservedThrough = extendWithinLimit(marginMicros + Timeouts.RESERVATION_STEP);
             outbox.appendRecord(getState(), 0);
@@ -211,6 +211,15 @@ public final class TimestampAllocator {
     /** Whether a ballot must still decide timestamps at which an earlier process may have sent a proposal that it did not sync. */
     public boolean hasOpenReservation() {
         return store.getDecidedThrough(config.self()) < inheritedReservationThrough;
+    }
+
+    /**
+     * Returns by how much a replica whose disk is slower than a quorum's extends its reservation and its limit. Either would
+     * otherwise lapse while its renewal waits for two syncs, and each such silence would take a recovery ballot.
+     */
+    public long getSlowDiskLeadMicros() {
+        boolean isSyncOverdue = outbox.getOldestUnsyncedTime() < clock.getMonotonicMicros() - Timeouts.SLOW_SYNC;
+        return isSyncOverdue && detector.hasHealthyQuorumOfPeers() ? Timeouts.SLOW_DISK_LEAD : 0;
     }
 
     private long extendWithinLimit(long micros) {

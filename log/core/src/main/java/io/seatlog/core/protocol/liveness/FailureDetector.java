@@ -234,9 +234,18 @@ public final class FailureDetector {
     /** Returns the replicas with slow syncs, this one included; 0 unless the other voters in contact are a quorum. */
     public int getSlowMinorityMask() {
         int mask = ownSyncLatencyMicros > Timeouts.SLOW_SYNC ? 1 << config.self() : 0;
-        mask |= getPeerMask(peer ->
-                peer.heartbeat != null && peer.heartbeat.load().delay().getSyncLatencyMicros() > Timeouts.SLOW_SYNC);
+        mask |= findSlowPeerMask();
         return mask != 0 && config.thresholds().isQuorum((getContactMask() | 1 << config.self()) & ~mask) ? mask : 0;
+    }
+
+    /** Whether the peers in contact that report no slow syncs are a quorum without this replica. */
+    public boolean hasHealthyQuorumOfPeers() {
+        return config.thresholds().isQuorum(getContactMask() & ~findSlowPeerMask());
+    }
+
+    private int findSlowPeerMask() {
+        return getPeerMask(peer ->
+                peer.heartbeat != null && peer.heartbeat.load().delay().getSyncLatencyMicros() > Timeouts.SLOW_SYNC);
     }
 
     public void setOwnSyncLatencyMicros(long latencyMicros) {

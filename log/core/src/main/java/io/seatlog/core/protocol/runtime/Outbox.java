@@ -42,6 +42,7 @@ public final class Outbox {
     private long retainUntil;
     private long logTruncatedThrough;
     private boolean isTruncationPending;
+    private boolean hasOwnCommit;
 
     public Outbox(int self, int replicaCount) {
         this(self, Epoch.createFirst(replicaCount, 0, 0));
@@ -105,6 +106,8 @@ public final class Outbox {
 
     public void sendToExecutor(ExecutorInput input) {
         executorInputs.add(input);
+        hasOwnCommit |= input instanceof ExecutorInput.Committed committed
+                && committed.id().coordinator() == self;
     }
 
     public void addCheckpointTask(CheckpointTask task) {
@@ -146,6 +149,40 @@ public final class Outbox {
 
     /** A peer for which {@code isPeerOpen} is false gets only probes, which do not reveal the log position. */
     public Output takeOutput(long incarnation, boolean canMarkPosition, IntPredicate isPeerOpen, long monotonicMicros) {
+        return takeOutput(incarnation, canMarkPosition, isPeerOpen, monotonicMicros, -1, true);
+    }
+
+    /** Returns the peers with a message that cannot wait for the end of the turn. */
+    public int findUrgentPeers(CriticalPeers criticalPeers) {
+        int mask = 0;
+        for (int peer = 0; peer < messagesByPeer.size(); peer++) {
+            boolean isUrgent = !bulkMessagesByPeer.get(peer).isEmpty();
+            for (Message message : messagesByPeer.get(peer)) {
+                isUrgent |= !criticalPeers.canDeferMessage(peer, message);
+            }
+            mask |= isUrgent ? 1 << peer : 0;
+        }
+        return mask;
+    }
+
+    /** Whether the executor inputs include the commit of an own instance, for which a client waits. */
+    public boolean hasOwnCommit() {
+        return hasOwnCommit;
+    }
+
+    /**
+     * Takes all records, and leaves the rest for a later output, except as follows.
+     *
+     * @param peerMask the peers whose messages are taken
+     * @param takesLocalWork whether the executor inputs, the checkpoint tasks and the truncation are taken
+     */
+    public Output takeOutput(
+            long incarnation,
+            boolean canMarkPosition,
+            IntPredicate isPeerOpen,
+            long monotonicMicros,
+            int peerMask,
+            boolean takesLocalWork) {
         List<Output.LogRecord> logRecords = new ArrayList<>(1);
         for (List<Message> group : MessageSizes.splitMessages(records, ENVELOPE_BYTES)) {
             var envelope = new Envelope(tag, incarnation, ++position, group);
@@ -157,6 +194,9 @@ public final class Outbox {
         for (int peer = 0; peer < messagesByPeer.size(); peer++) {
             boolean isOpen = isPeerOpen.test(peer);
             openMask |= isOpen && peer != self ? 1 << peer : 0;
+            if ((peerMask >> peer & 1) == 0) {
+                continue;
+            }
             for (boolean isBulk : new boolean[] {false, true}) {
                 List<Message> messages = (isBulk ? bulkMessagesByPeer : messagesByPeer).get(peer);
                 if (!isOpen) {
@@ -178,14 +218,17 @@ public final class Outbox {
                 canMarkPosition && !logRecords.isEmpty() ? new LogPosition(incarnation, position) : null,
                 transmissions,
                 takeEarlyTransmissions(openMask),
-                executorInputs,
-                checkpointTasks,
-                isTruncationPending ? logTruncatedThrough : 0);
+                takesLocalWork ? executorInputs : new ArrayList<>(0),
+                takesLocalWork ? checkpointTasks : List.of(),
+                takesLocalWork && isTruncationPending ? logTruncatedThrough : 0);
         records.clear();
-        executorInputs = new ArrayList<>();
-        checkpointTasks = new ArrayList<>();
         retainUntil = 0;
-        isTruncationPending = false;
+        if (takesLocalWork) {
+            executorInputs = new ArrayList<>();
+            checkpointTasks = new ArrayList<>();
+            isTruncationPending = false;
+            hasOwnCommit = false;
+        }
         return output;
     }
 

@@ -4,11 +4,11 @@ import io.seatlog.core.model.Proposal;
 
 /** The durations of the protocol, in microseconds. Safety depends on none of them. See docs/protocol.md. */
 public final class Timeouts {
-    /** Under load, one turn handles what has arrived in this time, with one sync. See journal/paced-turns.md. */
-    public static final long MAX_TURN_INTERVAL = 1_000;
+    /** Under load, a turn proposes what has arrived in this time. See journal/critical-path-turns.md. */
+    public static final long MAX_TURN_INTERVAL = 4_000;
 
     /** Between nearer replicas the turn interval is shorter, so that it adds the same share to a command's latency. */
-    public static final long TURNS_PER_ROUND_TRIP = 100;
+    public static final long TURNS_PER_ROUND_TRIP = 40;
 
     /** The shortest time between two proposals of batches that are not full. */
     public static final long MIN_BATCH_INTERVAL = 2_000;
@@ -109,6 +109,9 @@ public final class Timeouts {
 
     /** How many timestamps one log record reserves for announcements. A restart skips those that remain. */
     public static final long RESERVATION_STEP = 400_000;
+
+    /** What a slow disk of a minority adds to the reservation and the limit: enough for two syncs of 700 ms. */
+    public static final long SLOW_DISK_LEAD = 1_400_000;
 
     /** Commands are refused while the next timestamp is further ahead of the clock. */
     public static final long MAX_TIMESTAMP_LEAD = 1_000_000;

@@ -37,6 +37,8 @@ public final class CoordinatorLog {
     /** The commands in all proposals that this process has stored, including truncated ones. */
     public long storedCommandCount;
 
+    public long storedInstanceCount;
+
     /** The end of the last announcement of unused timestamps that was logged. */
     long unusedLoggedThrough;
 

@@ -278,6 +278,7 @@ public final class InstanceStore {
             log.known.add(Interval.createSingleton(timestamp));
             applyLoggedNop(log, new Interval(proposal.previousTimestamp(), timestamp - 1));
             retainedBytes += getByteCount(proposal);
+            log.storedInstanceCount++;
             log.storedCommandCount += proposal.batch().commandCount();
         }
         return timestamp;
