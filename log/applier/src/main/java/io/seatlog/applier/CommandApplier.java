@@ -115,8 +115,8 @@ public final class CommandApplier {
     }
 
     /**
-     * Returns the results of the commands that will be duplicates or conflicts whenever {@code batch} is applied, because the
-     * table already has their request IDs. Affects no outcome and no snapshot.
+     * Returns the results of the commands that will be duplicates whenever {@code batch} is applied, because the table
+     * already has their first results. Affects no outcome and no snapshot.
      */
     public FoundDuplicates findDuplicates(OrderedBatch batch) {
         return finder.findDuplicates(batch, table);

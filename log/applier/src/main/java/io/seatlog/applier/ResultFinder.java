@@ -48,13 +48,8 @@ final class ResultFinder {
                 pendingCommands);
         IndexSegment segment = lookups.getSegment(lookup);
         long address = segment.getAddress(position);
-        if (address == 0) {
-            return;
-        }
-        if (segment.arena.matchesCommand(address, commands, commandIndex)) {
+        if (address != 0 && segment.arena.matchesCommand(address, commands, commandIndex)) {
             segment.arena.copyResult(address, duplicates.addEntry(commandIndex, Outcome.DUPLICATE));
-        } else {
-            var _ = duplicates.addEntry(commandIndex, Outcome.REQUEST_ID_CONFLICT);
         }
     }
 }

@@ -78,8 +78,7 @@ class CommandApplierPropertyTest {
             var orderedBatch = new OrderedBatch(Request.createBatch(batch), timestampMicros, selection);
             assertThat(Reply.listReplies(applier.findDuplicates(orderedBatch).results()))
                     .isEqualTo(expected.stream()
-                            .filter(reply -> (reply.outcome() == Outcome.DUPLICATE
-                                            || reply.outcome() == Outcome.REQUEST_ID_CONFLICT)
+                            .filter(reply -> reply.outcome() == Outcome.DUPLICATE
                                     && executedIds.contains(
                                             batch.get(reply.commandIndex()).id()))
                             .toList());

@@ -21,8 +21,8 @@ record DelayedStore(DurableStore store, ReplicaFaults faults) implements Durable
     }
 
     @Override
-    public void appendRecord(Output.LogRecord record, byte[] bytes) {
-        store.appendRecord(record, bytes);
+    public void appendRecord(Output.LogRecord record, byte[] bytes, int length) {
+        store.appendRecord(record, bytes, length);
     }
 
     @Override

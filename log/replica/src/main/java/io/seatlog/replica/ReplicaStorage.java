@@ -268,8 +268,8 @@ public record ReplicaStorage(
     }
 
     @Override
-    public void appendRecord(Output.LogRecord record, byte[] bytes) {
-        log.append(bytes, record.retainUntil());
+    public void appendRecord(Output.LogRecord record, byte[] bytes, int length) {
+        log.append(bytes, length, record.retainUntil());
     }
 
     @Override

@@ -179,7 +179,7 @@ final class StoredReplica {
     void syncRecord(Message... messages) {
         var envelope = new Envelope(incarnation, ++position, List.of(messages));
         byte[] bytes = new EnvelopeEncoder().encode(envelope);
-        storage.appendRecord(new Output.LogRecord(envelope, timestamp), bytes);
+        storage.appendRecord(new Output.LogRecord(envelope, timestamp), bytes, bytes.length);
         storage.syncLog();
         unmarkedRecords.put(ByteBuffer.wrap(bytes), timestamp);
     }

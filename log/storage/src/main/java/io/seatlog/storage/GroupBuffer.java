@@ -39,13 +39,13 @@ final class GroupBuffer {
         return computeSizeOnDisk(payloadBytes);
     }
 
-    void add(byte[] record, long recordRetainUntil) {
-        int requiredBytes = computeSizeOnDisk(payloadBytes + Integer.BYTES + record.length);
+    void add(byte[] record, int recordBytes, long recordRetainUntil) {
+        int requiredBytes = computeSizeOnDisk(payloadBytes + Integer.BYTES + recordBytes);
         if (requiredBytes > buffer.capacity()) {
             buffer = ByteBuffer.wrap(Arrays.copyOf(buffer.array(), Math.max(requiredBytes, 2 * buffer.capacity())));
         }
-        putPayload(lengthField.putInt(0, record.length).array());
-        putPayload(record);
+        putPayload(lengthField.putInt(0, recordBytes).array(), Integer.BYTES);
+        putPayload(record, recordBytes);
         recordCount++;
         retainUntil = Math.max(retainUntil, recordRetainUntil);
     }
@@ -67,9 +67,9 @@ final class GroupBuffer {
         retainUntil = Long.MIN_VALUE;
     }
 
-    private void putPayload(byte[] bytes) {
-        for (int done = 0; done < bytes.length; ) {
-            int length = Math.min(bytes.length - done, PAYLOAD_BYTES - payloadBytes % PAYLOAD_BYTES);
+    private void putPayload(byte[] bytes, int byteCount) {
+        for (int done = 0; done < byteCount; ) {
+            int length = Math.min(byteCount - done, PAYLOAD_BYTES - payloadBytes % PAYLOAD_BYTES);
             buffer.put(getWriteIndex(), bytes, done, length);
             payloadBytes += length;
             done += length;

@@ -112,16 +112,17 @@ public final class WriteAheadLog implements AutoCloseable {
      * {@code retainUntil} or more. If 32 MiB are buffered already, they are synced first.
      */
     public void append(byte[] record, long retainUntil) {
+        append(record, record.length, retainUntil);
+    }
+
+    /** Like {@link #append(byte[], long)}, for the first {@code length} bytes of {@code record}. */
+    public void append(byte[] record, int length, long retainUntil) {
         checkUsable();
-        checkArgument(
-                record.length <= MAX_RECORD_BYTES,
-                "record has %s bytes, but the limit is %s",
-                record.length,
-                MAX_RECORD_BYTES);
+        checkArgument(length <= MAX_RECORD_BYTES, "record has %s bytes, but the limit is %s", length, MAX_RECORD_BYTES);
         if (group.getSizeOnDisk() >= MAX_BUFFERED_BYTES) {
             sync();
         }
-        group.add(record, retainUntil);
+        group.add(record, length, retainUntil);
     }
 
     /** Writes all buffered records and makes them durable. Without buffered records it does no I/O. */

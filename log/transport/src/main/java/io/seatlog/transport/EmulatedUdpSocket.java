@@ -1,8 +1,6 @@
 package io.seatlog.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
@@ -37,7 +35,8 @@ final class EmulatedUdpSocket extends SimpleChannelInboundHandler<DatagramPacket
         long arrivalNanos = link.transmitDatagram(sendNanos, content.readableBytes());
         if (arrivalNanos != EmulatedLink.DROPPED) {
             // The content is a slice, which would keep a whole receive buffer allocated.
-            arrivals.addPacket(arrivalNanos, packet.replace(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(content))));
+            ByteBuf copy = context.alloc().heapBuffer(content.readableBytes()).writeBytes(content);
+            arrivals.addPacket(arrivalNanos, packet.replace(copy));
         }
     }
 

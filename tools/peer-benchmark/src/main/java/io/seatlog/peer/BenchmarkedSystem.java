@@ -37,10 +37,12 @@ enum BenchmarkedSystem {
         }
     }
 
-    /** JRaft replicates on the BULK lane, which as a UDP stream yields to any queue and carries at most 50 MB/s. */
+    /** seatlog runs as deployed. JRaft gets TCP: it replicates on the BULK lane, which as a UDP stream yields to any queue and carries at most 50 MB/s. */
     private LocalClusterOptions createClusterOptions() {
-        LocalClusterOptions options =
-                LocalClusterOptions.DEFAULTS.withSetting(Setting.PEER_CARRIER, Setting.PEER_CARRIER.parseChoice("tcp"));
-        return this == SEATLOG ? options : options.withProgram(RaftServer.PROGRAM);
+        return this == SEATLOG
+                ? LocalClusterOptions.DEFAULTS
+                : LocalClusterOptions.DEFAULTS
+                        .withSetting(Setting.PEER_CARRIER, Setting.PEER_CARRIER.parseChoice("tcp"))
+                        .withProgram(RaftServer.PROGRAM);
     }
 }

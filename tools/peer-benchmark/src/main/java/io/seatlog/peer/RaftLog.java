@@ -13,11 +13,12 @@ import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.IncrementalStateMachine;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
-import io.seatlog.command.StateMachine;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.peer.Submissions.Submission;
 import io.seatlog.replica.DeduplicationThread;
 import io.seatlog.replica.pipeline.SnapshotPacer;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -45,7 +47,7 @@ final class RaftLog implements CommandLog {
     private static final String LEADER_NAME = "virginia";
 
     /** The interval of seatlog at the reference load. */
-    private static final Duration BATCH_INTERVAL = Duration.ofMillis(2);
+    private static final Duration BATCH_INTERVAL = Duration.of(Timeouts.MAX_TURN_INTERVAL, ChronoUnit.MICROS);
 
     private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(100);
     private static final Duration MAX_PROPOSAL_INTERVAL = Duration.ofMillis(5);
@@ -63,12 +65,14 @@ final class RaftLog implements CommandLog {
             Thread.ofPlatform().daemon().name("raft-batcher").factory());
     private volatile long lastProposalNanos = System.nanoTime();
 
+    private volatile long nextFlushNanos = System.nanoTime();
+
     /** Replays {@code dataDirectory} and starts. */
     RaftLog(
             ClusterConfig config,
             int self,
             Path dataDirectory,
-            StateMachine application,
+            IncrementalStateMachine application,
             Transport transport,
             ExecutionListener listener)
             throws IOException {
@@ -93,6 +97,7 @@ final class RaftLog implements CommandLog {
                         TimeUnit.MICROSECONDS.convert(config.getRetryWindow()),
                         0,
                         DeduplicationThread.createExecutor()),
+                new IncrementalCapture(application),
                 new SnapshotStore(new FileDisk(Files.createDirectories(dataDirectory.resolve("state")))),
                 snapshotPacer,
                 listener,
@@ -122,6 +127,11 @@ final class RaftLog implements CommandLog {
         } else {
             submission.reportOutcome(Outcome.NO_QUORUM);
         }
+    }
+
+    @Override
+    public long getSubmissionSlackMicros() {
+        return Math.max(0, nextFlushNanos - System.nanoTime()) / 1000;
     }
 
     @Override
@@ -160,6 +170,7 @@ final class RaftLog implements CommandLog {
     }
 
     private void flushEntries() {
+        nextFlushNanos = System.nanoTime() + BATCH_INTERVAL.toNanos();
         if (self != leader) {
             submissions.flushEntries(entry -> transport.send(leader, Transport.Lane.CONSENSUS, entry));
             return;

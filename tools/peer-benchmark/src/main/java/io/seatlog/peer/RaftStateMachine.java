@@ -35,6 +35,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     private static final int MAX_ORDERED_ENTRIES = 64;
 
     private final CommandApplier applier;
+    private final IncrementalCapture capture;
     private final SnapshotStore snapshotStore;
     private final SnapshotPacer snapshotPacer;
     private final ExecutionListener listener;
@@ -53,12 +54,14 @@ final class RaftStateMachine extends StateMachineAdapter {
 
     RaftStateMachine(
             CommandApplier applier,
+            IncrementalCapture capture,
             SnapshotStore snapshotStore,
             SnapshotPacer snapshotPacer,
             ExecutionListener listener,
             BiConsumer<Entry, Results> onResults,
             Consumer<Throwable> onFailure) {
         this.applier = applier;
+        this.capture = capture;
         this.snapshotStore = snapshotStore;
         this.snapshotPacer = snapshotPacer;
         this.listener = listener;
@@ -143,7 +146,9 @@ final class RaftStateMachine extends StateMachineAdapter {
         header.writeVarint(appliedIndex);
         header.writeVarint(watermarkMicros);
         List<byte[]> parts = new ArrayList<>(List.of(header.toByteArray()));
-        parts.addAll(applier.captureSnapshot());
+        // seatlog rebuilds the request IDs from its log. The peer gets that gain for free, and forgets them in a
+        // restart.
+        parts.addAll(applier.captureParts(capture.captureParts(), /* isTableWhole= */ false));
         long newSnapshotCount = snapshotCount + 1;
         Thread.ofPlatform()
                 .daemon()

@@ -32,6 +32,7 @@ import io.seatlog.replica.pipeline.StageQueue;
 import io.seatlog.storage.SnapshotStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -260,9 +261,9 @@ final class EpochProcess implements Environment, History.Target {
         }
 
         @Override
-        public void appendRecord(Output.LogRecord record, byte[] bytes) {
-            context.trace().hashBytes(bytes);
-            store.appendRecord(record, bytes);
+        public void appendRecord(Output.LogRecord record, byte[] bytes, int length) {
+            context.trace().hashBytes(Arrays.copyOf(bytes, length));
+            store.appendRecord(record, bytes, length);
             unsyncedRecords.add(record.envelope());
             observer.onRecordAppended(host, record.envelope());
         }

@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -30,7 +29,6 @@ final class History {
 
     private final Context context;
     private final Map<Batch, Request> requestsByCommand = new HashMap<>();
-    private final Map<UUID, Request> executedRequestsById = new HashMap<>();
     private final List<Submission> submissions = new ArrayList<>();
     private final BatchReader reader = new BatchReader();
 
@@ -91,7 +89,6 @@ final class History {
         attempts.unreportedReplies.add(reply);
         if (reply.outcome() == Outcome.EXECUTED) {
             request.joinedReply = new Reply(Outcome.DUPLICATE, reply.result());
-            executedRequestsById.put(request.id, request);
         }
         checkExecutionCount(coordinator, request);
     }
@@ -119,7 +116,7 @@ final class History {
             request.getAttempts(replica).unrefusedCount--;
             checkExecutionCount(replica, request);
         } else if (reply.isFinal()) {
-            if (!request.getAttempts(replica).unreportedReplies.remove(reply) && !canJoin(request, reply)) {
+            if (!request.getAttempts(replica).unreportedReplies.remove(reply) && !reply.equals(request.joinedReply)) {
                 throw new Violation(
                         Property.ACKNOWLEDGMENT,
                         "R%d answers %s with %s, which no execution gave",
@@ -129,13 +126,6 @@ final class History {
             }
             markAcknowledged(request);
         }
-    }
-
-    /** Whether the execution of the same request, or of another with its ID, justifies {@code reply}. */
-    private boolean canJoin(Request request, Reply reply) {
-        Request executed = executedRequestsById.get(request.id);
-        return reply.equals(request.joinedReply)
-                || (reply.outcome() == Outcome.REQUEST_ID_CONFLICT && executed != null && !executed.equals(request));
     }
 
     /** The attempts of a request are identical in the log, so they are counted per coordinator. */

@@ -12,6 +12,7 @@ import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.replica.pipeline.DurableStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,9 @@ final class ObservedStore implements DurableStore {
     }
 
     @Override
-    public void appendRecord(Output.LogRecord record, byte[] bytes) {
-        machine.context.trace().hashBytes(bytes);
-        store.appendRecord(record, bytes);
+    public void appendRecord(Output.LogRecord record, byte[] bytes, int length) {
+        machine.context.trace().hashBytes(Arrays.copyOf(bytes, length));
+        store.appendRecord(record, bytes, length);
         unsyncedRecords.add(record.envelope());
     }
 

@@ -28,7 +28,7 @@ final class Request {
     final long submittedAt;
     long acknowledgedAt = NEVER;
 
-    /** The only result that an attempt can get before its own execution; null until another attempt has executed. */
+    /** The only reply that an attempt can get before its own execution; null until another attempt has executed. */
     @Nullable
     Reply joinedReply;
 

@@ -65,6 +65,11 @@ public final class EnvelopeEncoder {
     private final ByteWriter output = new ByteWriter(256);
 
     public byte[] encode(Envelope envelope) {
+        return encodeInPlace(envelope).toByteArray();
+    }
+
+    /** Returns this encoder's buffer, which is valid until its next use. */
+    public ByteWriter encodeInPlace(Envelope envelope) {
         output.truncate(0);
         EpochTag epoch = envelope.epoch();
         if (epoch.equals(EpochTag.FIRST)) {
@@ -74,7 +79,7 @@ public final class EnvelopeEncoder {
         }
         writeValues(envelope.incarnation(), envelope.position());
         writeList(envelope.messages(), this::writeMessage);
-        return output.toByteArray();
+        return output;
     }
 
     // The first value of each case is its type tag, which is part of the format.

@@ -45,11 +45,11 @@ class JoiningTest extends Scenario {
     }
 
     @Test
-    void otherPayloadIsRejectedBeforeItsOwnInstanceCommits() {
+    void otherPayloadWaitsForItsOwnInstance() {
         startCluster();
         Request request = executeAtBothReplicas(createRequest("x", KEY));
         Proposed conflict = propose(R1, new Request("x", request.createdMicros(), 1, KEY));
-        assertThat(conflict.attempt().outcome).isEqualTo(Outcome.REQUEST_ID_CONFLICT);
+        assertThat(conflict.attempt().outcome).isNull();
 
         commitFast(conflict, R0, R2);
         assertThat(conflict.attempt().outcome).isEqualTo(Outcome.REQUEST_ID_CONFLICT);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** What a pipeline stores. One stage uses the log and the marker, and another the snapshots. */
 public interface DurableStore {
     /** @param bytes the encoded envelope of {@code record} */
-    void appendRecord(Output.LogRecord record, byte[] bytes);
+    void appendRecord(Output.LogRecord record, byte[] bytes, int length);
 
     void syncLog();
 

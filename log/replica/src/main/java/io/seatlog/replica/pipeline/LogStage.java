@@ -1,5 +1,6 @@
 package io.seatlog.replica.pipeline;
 
+import io.seatlog.command.ByteWriter;
 import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.runtime.Output;
@@ -20,6 +21,7 @@ final class LogStage implements Stage<EncodedOutput> {
     private final AtomicLong backlogBytes;
     private final Consumer<Output> onDurable;
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
+    private final EnvelopeEncoder recordEncoder = new EnvelopeEncoder();
     private final AtomicInteger unreleasedCount = new AtomicInteger();
     private final MonitoredStage<EncodedOutput> queue;
 
@@ -41,7 +43,7 @@ final class LogStage implements Stage<EncodedOutput> {
         queue = new MonitoredStage<>(environment, this);
     }
 
-    /** Encodes in the calling stage, which overlaps with the sync in progress. Only one stage may call this. */
+    /** Encodes the messages in the calling stage, which overlaps with the sync in progress. Only one stage may call this. */
     void addOutput(Output output) {
         for (Output.Transmission transmission : output.earlyTransmissions()) {
             environment.sendMessage(transmission, encoder.encode(transmission.envelope()));
@@ -73,14 +75,14 @@ final class LogStage implements Stage<EncodedOutput> {
 
     @Override
     public long countBytes(EncodedOutput encoded) {
-        return encoded.countRecordBytes();
+        return encoded.recordBytes();
     }
 
     @Override
     public void beginStep(List<EncodedOutput> group) {
         int releasedCount = 0;
         while (releasedCount < group.size()
-                && group.get(releasedCount).records().isEmpty()) {
+                && group.get(releasedCount).output().records().isEmpty()) {
             releaseOutput(group.get(releasedCount++));
         }
         unsynced = group.subList(releasedCount, group.size());
@@ -101,9 +103,9 @@ final class LogStage implements Stage<EncodedOutput> {
     }
 
     private void appendRecords(EncodedOutput encoded) {
-        for (int index = 0; index < encoded.records().size(); index++) {
-            store.appendRecord(
-                    encoded.output().records().get(index), encoded.records().get(index));
+        for (Output.LogRecord record : encoded.output().records()) {
+            ByteWriter bytes = recordEncoder.encodeInPlace(record.envelope());
+            store.appendRecord(record, bytes.getArray(), bytes.getLength());
         }
     }
 

@@ -89,7 +89,7 @@ class SnapshotStageTest implements DurableStore {
     }
 
     @Override
-    public void appendRecord(Output.LogRecord record, byte[] bytes) {}
+    public void appendRecord(Output.LogRecord record, byte[] bytes, int length) {}
 
     @Override
     public void syncLog() {}

@@ -2,6 +2,7 @@ package io.seatlog.transport.datagram;
 
 import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
+import java.util.function.IntFunction;
 
 /**
  * What a stream's sender transmits after the stream ID. The connection's hello carries the format's version.
@@ -43,6 +44,10 @@ record Datagram(long sendNanos, long sentBytes, long firstSequence, long sequenc
     }
 
     static Datagram decode(ByteBuf input) throws ProtocolException {
+        return decode(input, byte[]::new);
+    }
+
+    static Datagram decode(ByteBuf input, IntFunction<byte[]> allocateSymbol) throws ProtocolException {
         int wireBytes = PacketCipher.OVERHEAD_BYTES + input.readableBytes();
         if (wireBytes < HEADER_BYTES || wireBytes > MAX_BYTES) {
             throw new ProtocolException(
@@ -57,7 +62,7 @@ record Datagram(long sendNanos, long sentBytes, long firstSequence, long sequenc
             throw new ProtocolException("datagram has firstSequence " + firstSequence + " and offset " + offset
                     + ", expected symbols within a window of " + WINDOW_SYMBOLS);
         }
-        byte[] symbol = new byte[input.readableBytes()];
+        byte[] symbol = allocateSymbol.apply(input.readableBytes());
         input.readBytes(symbol);
         return new Datagram(sendNanos, sentBytes, firstSequence, firstSequence + offset, coveredCount, symbol);
     }

@@ -101,7 +101,8 @@ public final class InboundStream {
         if (!senderAddress.isDone()) {
             senderAddress.trySuccess(arrival.sender);
         }
-        Acknowledgment reply = receiver.receiveDatagram(Datagram.decode(plaintext), arrival.receiveNanos);
+        Acknowledgment reply =
+                receiver.receiveDatagram(Datagram.decode(plaintext, receiver::allocateSymbol), arrival.receiveNanos);
         if (reply != null && socket.isWritable()) {
             ByteBuf packet = acknowledgmentCipher.encryptPacket(reply::encode, socket.alloc());
             var _ = socket.writeAndFlush(new DatagramPacket(packet, arrival.sender));

@@ -1,7 +1,6 @@
 package io.seatlog.transport.datagram;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageSplitter {
     static final int SYMBOL_HEADER_BYTES = 8;
+
+    final SymbolPool pool = new SymbolPool();
 
     private final MessageSource source;
     private final ByteBuffer symbol = ByteBuffer.allocate(Datagram.MAX_SYMBOL_BYTES);
@@ -41,7 +42,9 @@ final class MessageSplitter {
                 fragmentIndex = 0;
             }
         }
-        return Arrays.copyOf(symbol.putShort(0, (short) symbol.position()).array(), symbol.position());
+        byte[] copy = pool.allocateSymbol(symbol.position());
+        symbol.putShort(0, (short) copy.length).get(0, copy);
+        return copy;
     }
 
     private byte @Nullable [] peekMessage() {

@@ -16,6 +16,8 @@ final class ReceiveWindow {
     /** Symbol {@code endSequence} arrived at {@code startNanos}, ahead of its predecessor. */
     private record Gap(long endSequence, long startNanos) {}
 
+    final SymbolPool pool = new SymbolPool();
+
     /** The window from {@code nextSequence}, and the delivered symbols before it that a repair may still cover. */
     private final byte[] @Nullable [] ring = new byte[RING_SYMBOLS][];
 
@@ -125,6 +127,7 @@ final class ReceiveWindow {
         byte[] symbol = findSymbol(nextSequence - Datagram.MAX_COVERED_COUNT);
         if (symbol != null) {
             limit.addBytes(-symbol.length);
+            pool.releaseSymbol(symbol);
         }
         ring[Math.floorMod(nextSequence++ - Datagram.MAX_COVERED_COUNT, RING_SYMBOLS)] = null;
     }

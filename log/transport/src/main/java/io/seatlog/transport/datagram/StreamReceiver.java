@@ -38,7 +38,12 @@ final class StreamReceiver {
         acknowledgedNanos = nowNanos - Acknowledgment.INTERVAL_NANOS;
     }
 
-    /** Delivers the messages that are due, and returns a reply if one is due. */
+    /** Returns an array for the symbol of the next datagram. */
+    byte[] allocateSymbol(int length) {
+        return window.pool.allocateSymbol(length);
+    }
+
+    /** Takes ownership of the symbol. Delivers the messages that are due, and returns a reply if one is due. */
     @Nullable
     Acknowledgment receiveDatagram(Datagram datagram, long nowNanos) throws ProtocolException {
         long sequence = datagram.sequence();
@@ -56,6 +61,7 @@ final class StreamReceiver {
         updateLossSample(nowNanos);
         if (datagram.coveredCount() > 0) {
             receiveRepair(datagram, nowNanos);
+            window.pool.releaseSymbol(datagram.symbol());
         } else if (datagram.symbol().length > 0 && window.isMissing(sequence) && window.hasRoom(sequence)) {
             window.addSymbol(sequence, datagram.symbol(), nowNanos);
             if (decoder.hasUnknown(sequence)) {

@@ -1,5 +1,6 @@
 package io.seatlog.transport.datagram;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
@@ -211,9 +212,8 @@ final class SimulatedPath {
         }
 
         private void sendDatagram(Datagram datagram) {
-            forwardPacket(
-                    datagram.getWireBytes(),
-                    () -> receiveDatagram(Datagram.decode(datagram.encode(Unpooled.buffer()))));
+            ByteBuf packet = datagram.encode(Unpooled.buffer());
+            forwardPacket(datagram.getWireBytes(), () -> receiveDatagram(Datagram.decode(packet.duplicate())));
         }
 
         private void receiveDatagram(Datagram datagram) throws ProtocolException {

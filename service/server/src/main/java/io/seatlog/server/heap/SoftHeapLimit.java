@@ -1,11 +1,13 @@
 package io.seatlog.server.heap;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.ThreadMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
@@ -18,6 +20,11 @@ public final class SoftHeapLimit {
     private static final String OPTION_NAME = "SoftMaxHeapSize";
     private static final long MIN_MARGIN_BYTES = 640L << 20;
     private static final int LIVE_BYTES_PER_MARGIN_BYTE = 5;
+
+    /** A collection costs about the same however much garbage it finds, so the margin lasts this long at any load. */
+    private static final long MARGIN_SECONDS = 3;
+
+    private static final long MAX_ALLOCATION_MARGIN_BYTES = 3L << 30;
     private static final Duration ALLOCATING_INTERVAL = Duration.ofMillis(50);
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
@@ -26,7 +33,12 @@ public final class SoftHeapLimit {
     private final LiveDataSampler liveData;
     private final long minMarginBytes;
     private final boolean isAdjustable;
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private long limitBytes;
+    private long sampledNanos = System.nanoTime();
+    private long sampledAllocatedBytes = threads.getTotalThreadAllocatedBytes();
+    private long previousBytesPerSecond;
+    private long sustainedBytesPerSecond;
 
     private SoftHeapLimit(MemoryPoolMXBean oldGeneration, long minMarginBytes) {
         GarbageCollectorMXBean majorCycles = ManagementFactory.getGarbageCollectorMXBeans().stream()
@@ -71,8 +83,10 @@ public final class SoftHeapLimit {
     }
 
     private void adjustLimit() {
+        sampleAllocationRate();
         long newLimitBytes = computeLimitBytes(
                 liveData.getLiveBytes() + Math.max(0, minMarginBytes - MIN_MARGIN_BYTES),
+                sustainedBytesPerSecond,
                 Runtime.getRuntime().maxMemory());
         if (isAdjustable && newLimitBytes != limitBytes) {
             limitBytes = newLimitBytes;
@@ -80,8 +94,23 @@ public final class SoftHeapLimit {
         }
     }
 
-    static long computeLimitBytes(long liveBytes, long maxHeapBytes) {
-        long marginBytes = Math.max(MIN_MARGIN_BYTES, liveBytes / LIVE_BYTES_PER_MARGIN_BYTE);
+    /** The heap never shrinks, so a short burst, such as a restore, must not count. */
+    private void sampleAllocationRate() {
+        long elapsedSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - sampledNanos);
+        if (elapsedSeconds >= MARGIN_SECONDS) {
+            long allocatedBytes = threads.getTotalThreadAllocatedBytes();
+            long bytesPerSecond = (allocatedBytes - sampledAllocatedBytes) / elapsedSeconds;
+            sustainedBytesPerSecond = Math.min(bytesPerSecond, previousBytesPerSecond);
+            previousBytesPerSecond = bytesPerSecond;
+            sampledAllocatedBytes = allocatedBytes;
+            sampledNanos = System.nanoTime();
+        }
+    }
+
+    static long computeLimitBytes(long liveBytes, long allocatedBytesPerSecond, long maxHeapBytes) {
+        long marginBytes = Math.max(
+                Math.clamp(allocatedBytesPerSecond * MARGIN_SECONDS, MIN_MARGIN_BYTES, MAX_ALLOCATION_MARGIN_BYTES),
+                liveBytes / LIVE_BYTES_PER_MARGIN_BYTE);
         return Math.min(maxHeapBytes, Math.max(HeapPreTouch.WORKING_HEAP_BYTES, liveBytes + marginBytes));
     }
 

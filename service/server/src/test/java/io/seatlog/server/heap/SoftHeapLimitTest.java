@@ -26,12 +26,19 @@ class SoftHeapLimitTest {
     @ParameterizedTest
     @CsvSource({"2000, 8000, 2640", "5000, 8000, 6000", "7000, 8000, 8000", "0, 256, 256"})
     void limitIsAMarginAboveTheLiveDataWithinTheMaximumHeap(long liveMib, long maxHeapMib, long expectedMib) {
-        assertThat(SoftHeapLimit.computeLimitBytes(liveMib << 20, maxHeapMib << 20))
+        assertThat(SoftHeapLimit.computeLimitBytes(liveMib << 20, 0, maxHeapMib << 20))
+                .isEqualTo(expectedMib << 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 2640", "500, 3500", "5000, 5072"})
+    void marginFollowsTheAllocationRate(long mibPerSecond, long expectedMib) {
+        assertThat(SoftHeapLimit.computeLimitBytes(2000L << 20, mibPerSecond << 20, Long.MAX_VALUE))
                 .isEqualTo(expectedMib << 20);
     }
 
     @Test
     void limitIsAtLeastTheWorkingHeap() {
-        assertThat(SoftHeapLimit.computeLimitBytes(0, Long.MAX_VALUE)).isEqualTo(HeapPreTouch.WORKING_HEAP_BYTES);
+        assertThat(SoftHeapLimit.computeLimitBytes(0, 0, Long.MAX_VALUE)).isEqualTo(HeapPreTouch.WORKING_HEAP_BYTES);
     }
 }
