@@ -49,11 +49,21 @@ instances the coordinator proposes in 0.7 s, so only rows of a similar size are 
 
 **Tried and dropped:** a minimum size of the retry queue at any rate limit. In an overload it holds hedges that could have been refused.
 
-**Still open.** On those cores the storm misses its limits, which are for 32 cores, and often its size. The survivors need up to 1.5 s after the kill
+**What remained.** On those cores the storm misses its limits, which are for 32 cores, and often its size. The survivors need up to 1.5 s after the kill
 to handle the proposals, 1.5 to 2 s to recover them, and 1 s to execute them. The profile is flat. In one run a turn of over 300 ms got the
 recoverer suspected. As in [an overload](late-answers-in-overload.md), admission accepts more than shared cores finish in 5 s.
 A larger storm cannot be forced: the coordinator loses its quorum 600 ms after the cut.
 
-**Test.** `RecoveryStormTest.answersWithinFiveSecondsWithInsufficientCpu`, which is expected to fail. It simulates the scenario at a tenth of its rate, and
+**Test.** `RecoveryStormTest.answersWithinFiveSecondsWithInsufficientCpu`, which failed. It simulates the scenario at a tenth of its rate, and
 charges all CPU time to the executor, so it does not cover a slow protocol thread. The slowest answer takes 7.6 s at 1,100 commands/s, and 2.5 s at 9,500.
 A smaller headroom alone is a poor fix: it takes 7.7 s at 2,000 instead of 10,000, 5.3 s at 300, and 3.5 s at 150.
+
+## A window on instances
+
+No measured delay can bound this burst, since nothing executes before the crash. The headroom limits its rate but not its size, and the client's credits covered 2.5 s of it.
+Whatever a client has sent to the crashed replica may have executed, and cannot be refused.
+
+**Fix.** The cluster's unexecuted instances are limited to a third of a second of the headroom, which follows the cores: 87,000 on 32 cores and 33,000 on 12 (`InstanceWindow`).
+The credits are at most the free part, so the excess stays with the client, which can refuse it. Both cases of `RecoveryStormTest` pass. Batches of normal size never reach the limit.
+
+**Cost.** On fewer than 27 cores, the scenario's burst of 74,000 commands is partly delayed or refused. It was not run on 12 cores again.

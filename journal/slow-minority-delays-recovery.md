@@ -34,6 +34,24 @@ A run with that admission and without this fix had about 580,000, of up to 10.9 
 
 **Test.** `DegradedMinorityTest.busyReplicasExecuteNearlyEverythingBesideTwoSlowDisks` requires 98.5% executed. At 14be403 its schedule gave 99.3%, and seven others 97.8 to 99.5%, two of them below the threshold.
 
-**Still open.** The 5 s bound on saturated cores. On busy replicas, the detection and a ballot of three round trips can still outlast the request deadline. In nine runs at 600 commands/s,
-113 of the healthy replicas' 74,520 commands ended as unknown, and 399 were refused. `DegradedMinorityTest.busyReplicasExecuteEverythingBesideTwoSlowDisks`
-is expected to fail.
+## The slow replicas need not fall silent
+
+That fix made recovery faster, but did not ask why a slow replica needs it again and again. A trace of the known prefixes showed the cause: its
+[early messages](early-messages.md) stop at the end of the synced reservation, which was at most 800 ms ahead, while a renewal waits for two syncs. So it fell silent once per sync.
+
+**Fix.** While its sync is overdue by 200 ms and its peers are a healthy quorum, a replica extends its reservation and its limit by 1.4 s. It also stamps at most 200 ms ahead,
+since a lead of 600 ms took its proposals beyond the reservation again.
+
+Commands of the healthy replicas that did not execute, of 7,920, with sydney and frankfurt slow:
+
+| Code | 600 ms per sync | 700 ms |
+|---|---|---|
+| Before | 579 | Not run |
+| Extended by twice the measured sync latency, which is known only after two syncs | 99 | Not run |
+| Extended as soon as a sync is overdue | 0 | 163 |
+| Also the shorter lead | 0 | 0 |
+
+The slow replicas executed 5,042 of their own 5,280 commands at 600 ms, instead of 1,157. `busyReplicasExecuteEverythingBesideTwoSlowDisks` now passes.
+
+**Cost.** After a crash, such a replica skips up to 2.1 s of timestamps instead of 0.8 s. The onset still silences it once or twice, and answers took up to 2.3 s then.
+It was not repeated on processes with saturated cores.

@@ -18,8 +18,8 @@ import java.util.Optional;
 
 /** Configures the disposable cluster so that it runs the same code as the real one. */
 final class WarmupConfig {
-    /** Unequal, so that instances commit out of order as they do between regions. */
-    private static final int[][] ROUND_TRIP_MILLIS = {{0, 4, 30}, {4, 0, 34}, {30, 34, 0}};
+    /** Unequal, so that instances commit out of order as they do between regions. The last replica has paced turns. */
+    private static final int[][] ROUND_TRIP_MILLIS = {{0, 4, 84}, {4, 0, 88}, {84, 88, 0}};
 
     /** The first lost datagram would otherwise deoptimize the receiving code. */
     private static final double LOSS_RATIO = 0.01;
