@@ -105,7 +105,7 @@ final class ReadSide implements AutoCloseable {
 
     ExecutionListener getListener() {
         return ExecutionListener.combineListeners(
-                ExecutionListener.combineListeners(progress, feed),
+                progress,
                 ExecutionListener.combineListeners(salesMetrics, busyEvents));
     }
 
