@@ -2,6 +2,7 @@ package io.seatlog.feed;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
@@ -33,8 +34,9 @@ final class IndexBuilder implements SegmentIndex {
             removeLastBoundary();
         }
         var reader = new BlockReader(block);
+        LongConsumer addTerm = term -> termHashes.addInt(IndexFile.hashTerm(term));
         while (reader.moveToNext()) {
-            schema.listIndexTerms(reader, term -> termHashes.addInt(IndexFile.hashTerm(term)));
+            schema.listIndexTerms(reader, addTerm);
         }
         addBoundary(block.throughMicros(), endOffset);
     }

@@ -6,19 +6,42 @@ import org.agrona.collections.Long2LongHashMap;
 /** The highest rank per key, for ranks above the watermark. Two tables in turn drop the lower ones without a scan. */
 final class KeyRanks {
     private static final class Table {
+        private static final int MIN_FILTER_WORDS = 64;
+
         final Long2LongHashMap ranksByKey;
+        /** One bit per hash. Most keys are absent, and a probe for one mispredicts a branch. */
+        private final long[] filter;
+
         long maxRankMicros;
 
         Table(int expectedKeyCount) {
             ranksByKey = new Long2LongHashMap(3 * expectedKeyCount, 0.5f, 0);
+            filter = new long[Math.max(MIN_FILTER_WORDS, Integer.highestOneBit(expectedKeyCount))];
         }
 
-        long raiseRank(Command command, long minRankMicros) {
-            long rankMicros = minRankMicros;
-            for (int index = 0; rankMicros < maxRankMicros && index < command.getKeyCount(); index++) {
-                rankMicros = Math.max(rankMicros, ranksByKey.get(command.getKey(index)));
+        private static int hashKey(long key) {
+            return (int) ((key * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
+        }
+
+        private int getWordIndex(int hash) {
+            return (hash >>> 6) & (filter.length - 1);
+        }
+
+        long raiseRank(long key, long minRankMicros) {
+            int hash = hashKey(key);
+            return minRankMicros < maxRankMicros && (filter[getWordIndex(hash)] & (1L << hash)) != 0
+                    ? Math.max(minRankMicros, ranksByKey.get(key))
+                    : minRankMicros;
+        }
+
+        void addRank(long key, long rankMicros) {
+            int hash = hashKey(key);
+            filter[getWordIndex(hash)] |= 1L << hash;
+            long previousMicros = ranksByKey.put(key, rankMicros);
+            if (previousMicros > rankMicros) {
+                ranksByKey.put(key, previousMicros);
             }
-            return rankMicros;
+            maxRankMicros = Math.max(maxRankMicros, rankMicros);
         }
     }
 
@@ -27,17 +50,20 @@ final class KeyRanks {
 
     /** Returns the maximum of {@code timestampMicros} and the added ranks on the keys of {@code command}. */
     long computeRank(Command command, long timestampMicros) {
-        return previousTable.raiseRank(command, currentTable.raiseRank(command, timestampMicros));
+        long rankMicros = timestampMicros;
+        if (timestampMicros < Math.max(currentTable.maxRankMicros, previousTable.maxRankMicros)) {
+            for (int index = 0; index < command.getKeyCount(); index++) {
+                long key = command.getKey(index);
+                rankMicros = previousTable.raiseRank(key, currentTable.raiseRank(key, rankMicros));
+            }
+        }
+        return rankMicros;
     }
 
     void addRank(Command command, long rankMicros) {
         for (int index = 0; index < command.getKeyCount(); index++) {
-            long previousMicros = currentTable.ranksByKey.put(command.getKey(index), rankMicros);
-            if (previousMicros > rankMicros) {
-                currentTable.ranksByKey.put(command.getKey(index), previousMicros);
-            }
+            currentTable.addRank(command.getKey(index), rankMicros);
         }
-        currentTable.maxRankMicros = Math.max(currentTable.maxRankMicros, rankMicros);
     }
 
     void dropRanksThrough(long watermarkMicros) {
