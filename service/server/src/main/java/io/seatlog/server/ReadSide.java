@@ -94,7 +94,7 @@ final class ReadSide implements AutoCloseable {
     }
 
     ExecutionListener getListener() {
-        return ExecutionListener.combineListeners(ExecutionListener.combineListeners(progress, feed), salesMetrics);
+        return ExecutionListener.combineListeners(progress, salesMetrics);
     }
 
     /** Returns the log through which the front end must submit. */
@@ -129,7 +129,6 @@ final class ReadSide implements AutoCloseable {
         readClusterMicros = replica::readClusterMicros;
         getUngatedStatus = replica::getStatus;
         getStatus = log::getStatus;
-        feed.startFeed();
         feedPeers.connectPeers(
                 config.replicas().stream()
                         .filter(peer -> !peer.name().equals(name))
