@@ -1,12 +1,13 @@
 // Compares the status of every background command with the change feed.
 import { isExecuted, UNANSWERED, UNSENT } from './background-load.js';
-import { DUPLICATE } from './feed.js';
+import { ABSENT_SUBSCRIBER, DUPLICATE } from './feed.js';
 import { ANSWER_BOUND_MS, createViolation } from './history.js';
 
 /** @import {BackgroundLoad} from './background-load.js' */
 /** @import {Subscription} from './feed.js' */
 /** @import {BackgroundSecond, Violation} from './history.js' */
 
+const OK = 1;
 const OUTCOME_UNKNOWN = 32;
 
 /** @param {number} replyStatus @param {number} feedStatus 0 if the feed lacks the command. */
@@ -30,6 +31,7 @@ export function checkBackgroundStatuses({ startMs, ratePerSecond, statuses }, { 
     const replyStatus = statuses[index];
     const feedStatus = backgroundStatuses[index];
     if (replyStatus === feedStatus) continue;
+    if (feedStatus === 0 && replyStatus !== OK && segments[0]?.subscriber === ABSENT_SUBSCRIBER) continue;
     const kind = classifyMismatch(replyStatus, feedStatus);
     const dueMs = startMs + (1000 * index) / ratePerSecond;
     if (!kind || (kind === 'FEED_GAP' && !isCovered(dueMs))) continue;

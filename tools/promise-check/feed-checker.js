@@ -1,5 +1,6 @@
 // The guarantees of the change feed in docs/feed.md.
 import { isDeepStrictEqual } from 'node:util';
+import { ABSENT_SUBSCRIBER } from './feed.js';
 import {
   CLOCK_TOLERANCE_MS,
   createViolation,
@@ -70,6 +71,7 @@ function* checkCompleteness({ subscriber, startMs, ending, changes }, requests) 
   const endMs = ending === 'drained' ? Infinity : latestMs - CLOCK_TOLERANCE_MS;
   for (const request of requests) {
     if (request.command.operation === 'get' || isConflict(request) || receivedIds.has(request.requestId)) continue;
+    if (subscriber === ABSENT_SUBSCRIBER && request.reply?.status !== 'OK') continue;
     if (startMs < request.startMs && request.endMs < endMs)
       yield createViolation('FEED_GAP', request.endMs, `${subscriber} lacks ${formatRequest(request)}`, request);
   }
@@ -116,14 +118,14 @@ function* checkAgreement(segments) {
   }
 }
 
-/** A current cursor may expire on all replicas only if all have restarted. @param {FeedSegment} segment @param {Interval[]} intervals @returns {Violations} */
+/** The failed commands after a current cursor may expire only if all replicas have restarted, and others never. @param {FeedSegment} segment @param {Interval[]} intervals @returns {Violations} */
 function* checkExpiry({ subscriber, ending, lastCursorMs }, intervals) {
   const isExcused = (/** @type {Interval} */ { kind, name, startMs, endMs }) =>
     kind === 'fault' &&
     /^(kill-all|reboot-all|unwitnessed-roll-back)/.test(name) &&
     startMs - CLOCK_TOLERANCE_MS < lastCursorMs &&
     lastCursorMs < endMs;
-  if (ending === 'expired' && !intervals.some(isExcused))
+  if (ending === 'expired' && (subscriber === ABSENT_SUBSCRIBER || !intervals.some(isExcused)))
     yield createViolation(
       'FEED_CURSOR_EXPIRED',
       lastCursorMs,
@@ -146,5 +148,8 @@ export function* checkFeed(requests, { feedSegments = [], intervals }) {
     yield* checkSeatOrder(segment, submissions);
     yield* checkExpiry(segment, intervals);
   }
-  yield* checkAgreement(feedSegments);
+  yield* checkAgreement(feedSegments.filter(({ subscriber }) => subscriber !== ABSENT_SUBSCRIBER));
+  yield* checkAgreement(
+    feedSegments.map((segment) => ({ ...segment, changes: segment.changes.filter(({ status }) => status === 'OK') })),
+  );
 }

@@ -43,6 +43,18 @@ const alterLastChange = (fields) => ({
 /** @type {[string, string[], FeedSegment[], string?][]} The name, the expected violations, the feed, and a fault. */
 const CASES = [
   ['a complete feed', [], [createSegment(EXECUTED)]],
+  [
+    'an absent subscriber without the failed commands',
+    [],
+    [createSegment(EXECUTED), createSegment([HOLD, PURCHASE], { subscriber: 'absent' })],
+  ],
+  ['an absent subscriber without a sale', ['FEED_GAP'], [createSegment([HOLD], { subscriber: 'absent' })]],
+  [
+    'an expiry of the absent subscriber, even in a restart of all',
+    ['FEED_CURSOR_EXPIRED'],
+    [createSegment([], { subscriber: 'absent', ending: 'expired' })],
+    'kill-all',
+  ],
   ['an unknown command in the feed', [], [createSegment([UNKNOWN, ...EXECUTED])]],
   ['a feed that starts late', [], [createSegment([FAILED_A, FAILED_B], { startMs: 1000 })]],
   ['a feed that ends early', [], [createSegment([HOLD, PURCHASE], { ending: 'aborted' })]],

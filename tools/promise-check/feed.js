@@ -14,10 +14,18 @@ import { RECORDED_SEAT_LIMIT } from './workload.js';
 
 /** In `backgroundStatuses`: the command arrived twice within a segment. */
 export const DUPLICATE = 254;
+/** It takes a cursor at the start, and reads the successful commands after it only at the end. */
+export const ABSENT_SUBSCRIBER = 'absent';
 /** The longest time that each subscriber stays on one replica. */
-const STREAM_DURATIONS_MS = { 'switching-often': 300, 'switching-rarely': 3000, 'switching-on-failure': Infinity };
+const STREAM_DURATIONS_MS = {
+  'switching-often': 300,
+  'switching-rarely': 3000,
+  'switching-on-failure': Infinity,
+  [ABSENT_SUBSCRIBER]: 1000,
+};
 /** The field of `WatchRequest` with which a replica ends the stream rather than omit a failed command. */
 const ALL_FAILED_COMMANDS = encodeInteger(5, 2);
+const NO_FAILED_COMMANDS = encodeInteger(5, 1);
 const SILENCE_TIMEOUT_MS = 1000;
 const DRAIN_TIMEOUT_MS = 20_000;
 const OUT_OF_RANGE = '11';
@@ -84,11 +92,12 @@ function decodeChanges(batch, replica, recordBackgroundStatus) {
 
 /**
  * Passes on each group of batches that ends with a cursor, until the stream ends, is silent or has lasted `durationMs`.
- * @param {Endpoint} replica @param {string} cursor @param {number} durationMs @param {() => boolean} isStopped
+ * @param {Endpoint} replica @param {string} cursor @param {Buffer} failedCommands
+ * @param {number} durationMs @param {() => boolean} isStopped
  * @param {(batches: Buffer[], cursor: string) => void} handleBatches
  * @returns {Promise<string | undefined>} The gRPC status, if the replica ended the stream.
  */
-async function watchFeed(replica, cursor, durationMs, isStopped, handleBatches) {
+async function watchFeed(replica, cursor, failedCommands, durationMs, isStopped, handleBatches) {
   const stream = openCall(replica.grpcPort, 'ChangeFeed/Watch');
   let [firstCursorMs, lastCursorMs] = [Infinity, getTimeMs()];
   /** @type {Buffer[]} */
@@ -103,7 +112,7 @@ async function watchFeed(replica, cursor, durationMs, isStopped, handleBatches) 
     if (nextCursor !== cursor) lastCursorMs = getTimeMs();
     firstCursorMs = Math.min(firstCursorMs, lastCursorMs);
     handleBatches(batches.splice(0), (cursor = nextCursor));
-  }).end(encodeFrame([encodeBytes(1, Buffer.from(cursor)), ALL_FAILED_COMMANDS]));
+  }).end(encodeFrame([encodeBytes(1, Buffer.from(cursor)), failedCommands]));
   do await sleep(20);
   while (
     !stream.destroyed &&
@@ -118,11 +127,14 @@ async function watchFeed(replica, cursor, durationMs, isStopped, handleBatches) 
 async function runSubscriber({ subscriber, streamDurationMs, endpoints, backgroundRate }) {
   /** @type {Subscription} */
   const { segments, backgroundStatuses } = { segments: [], backgroundStatuses: allocateStatuses(backgroundRate) };
+  const launchMs = getTimeMs();
+  const isAbsent = subscriber === ABSENT_SUBSCRIBER;
+  const failures = isAbsent ? NO_FAILED_COMMANDS : ALL_FAILED_COMMANDS;
   const requestIds = new Set();
   let [stopMs, lastRequestId, streamIndex] = [Infinity, undefined, 0];
   parentPort?.once('message', (message) => {
     lastRequestId = message.lastRequestId;
-    stopMs = getTimeMs() + (lastRequestId ? DRAIN_TIMEOUT_MS : 0);
+    stopMs = getTimeMs() + (lastRequestId ? DRAIN_TIMEOUT_MS + (isAbsent ? getTimeMs() - launchMs : 0) : 0);
   });
   const isStopped = () => getTimeMs() > stopMs || requestIds.has(lastRequestId);
   const getNextReplica = () => endpoints[streamIndex++ % endpoints.length];
@@ -142,6 +154,7 @@ async function runSubscriber({ subscriber, streamDurationMs, endpoints, backgrou
       changes: [],
     };
     if (segments.push(segment) === 1) parentPort?.postMessage('started');
+    while (isAbsent && stopMs === Infinity) await sleep(100);
     // A new segment may repeat commands of the previous one.
     const isReceived = new Uint8Array(backgroundStatuses.length);
     const recordBackgroundStatus = (/** @type {number} */ index, /** @type {number} */ status) => {
@@ -153,7 +166,7 @@ async function runSubscriber({ subscriber, streamDurationMs, endpoints, backgrou
       const replica = getNextReplica();
       /** @type {string} */
       const firstCursor = cursor;
-      const grpcStatus = await watchFeed(replica, cursor, streamDurationMs, isStopped, (batches, nextCursor) => {
+      const grpcStatus = await watchFeed(replica, cursor, failures, streamDurationMs, isStopped, (batches, nextCursor) => {
         for (const change of batches.flatMap((batch) => decodeChanges(batch, replica.name, recordBackgroundStatus))) {
           segment.changes.push(change);
           requestIds.add(change.requestId);
