@@ -61,6 +61,7 @@ import org.jspecify.annotations.Nullable;
 /** One run on a cluster that is up. */
 final class BenchRun {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration START_DELAY = Duration.ofMillis(100);
 
     /** Within this time after the load, the commands of the other generators have their answers. */
@@ -338,16 +339,21 @@ final class BenchRun {
         for (RegionLoad load : loads) {
             isConnected = isConnected && load.awaitConnected(CONNECT_TIMEOUT);
         }
-        List<String> readyReplicas = checkedReplicas.stream()
-                .filter(name -> cluster.fetchStatus(name)
-                        .filter(ReplicaStatus::getReady)
-                        .isPresent())
-                .toList();
-        if (!isConnected || readyReplicas.isEmpty()) {
-            throw new IOException("no replica of %s is ready after %d s"
-                    .formatted(cluster.getConfigFile(), CONNECT_TIMEOUT.toSeconds()));
+        // A replica accepts connections before it is ready, and is briefly not ready after a pause.
+        long deadlineNanos = System.nanoTime() + CONNECT_TIMEOUT.toNanos();
+        while (isConnected && System.nanoTime() - deadlineNanos < 0) {
+            List<String> readyReplicas = checkedReplicas.stream()
+                    .filter(name -> cluster.fetchStatus(name)
+                            .filter(ReplicaStatus::getReady)
+                            .isPresent())
+                    .toList();
+            if (!readyReplicas.isEmpty()) {
+                return readyReplicas;
+            }
+            Thread.sleep(READY_POLL_INTERVAL);
         }
-        return readyReplicas;
+        throw new IOException("no replica of %s is ready after %d s"
+                .formatted(cluster.getConfigFile(), CONNECT_TIMEOUT.toSeconds()));
     }
 
     private BenchReport runLoad(
