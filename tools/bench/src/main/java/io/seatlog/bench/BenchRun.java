@@ -352,8 +352,8 @@ final class BenchRun {
             }
             Thread.sleep(READY_POLL_INTERVAL);
         }
-        throw new IOException("no replica of %s is ready after %d s"
-                .formatted(cluster.getConfigFile(), CONNECT_TIMEOUT.toSeconds()));
+        throw new IOException(
+                "no replica of %s is ready after %d s".formatted(cluster.getConfigFile(), CONNECT_TIMEOUT.toSeconds()));
     }
 
     private BenchReport runLoad(
