@@ -26,10 +26,22 @@ The two changes of the third row were not timed apart. Only the keys stay uncomp
 - The executor runs a command early only if it shares no key with any unexecuted one of a lower timestamp. So it can raise no rank, and with lookahead the table stays empty.
   The simulator checks that premise, because a mistake would make cursors differ between replicas.
 
+On 32 cores at 400,000 commands/s (badd8cc6, against the same with 73e8169d applied), the feed's threads took 9.7%, 9.1% and 9.1% of the replicas' CPU time:
+about 0.13 cores each, against an aim of 0.08, in runs of 20 s that include their JIT warm-up. By the medians, the feed added 4.7% of CPU time and 2.6 ms of p99;
+the pairs differ by -0.3, 3.8 and 1.8 ms, and the host's contention fell from run to run. So the limit of 2 ms is not shown. The executor's wait for the sequencer
+at each checkpoint is new since the 0.5 ms of the first version, and is the first thing to time.
+
 ## Carts
 
 A cart was six protobuf objects on each side. Writing their bytes directly would leave the client's parsing. Lossless columns need about 21 fields and a second copy of the
 request mapping in each client. The chosen columns have the effect only, and are opt-in: 482 ns to read and serialize and 178 ns to parse, on the same busy cores.
+
+Through a real client, `bin/bench-feed load --workload platform --events 10000` read 2.9 million changes at 484,000, 704,000 and 737,000/s, **far below 2 million**.
+That history starts with the import of 9 million sold seats, which travel as messages and count as few changes. They probably take most of the time, but were not timed apart.
+Another benchmark shared that machine.
+
+Among 79 million cart changes in one process, on saturated cores, ownership took 14 ms in the median with half of the queries on the hot event. The first took 511 ms,
+and the slowest 829 ms, which is not explained. A run with 140 million commands did not finish within its 220 s.
 
 ## Notices of expired holds
 
