@@ -47,6 +47,17 @@ With 250,000 events the heap holds 21.5 bytes per seat, an import takes 0.86 µs
 Five replicas and the bench on 32 cores executed 355,000/s of an offered 600,000, at about 2.7 µs of the executor thread each. The catalog took 69% of that, and so
 1.5 times its time on an idle machine; the profile has the same shape in both.
 
+With all changes below, one five-region cluster on 32 otherwise idle cores ran these loads in turn, once each. Every check was clean and complete.
+
+| Load | Result |
+|---|---|
+| 1,000/s on one event, 20 s | p99 215 ms |
+| 300,000/s on 2,500 events, 20 s | No refusal; p99 266 ms, also outside the hot event and for successful holds; worst second 301 ms |
+| 450,000/s and 600,000/s, 20 s each | About 340,000/s and 370,000/s executed, the rest refused; p99 1,511 and 1,391 ms |
+| 300,000/s for 40 s, with a kill at 15 s and a restart at 25 s | 12% refused; slowest answer 2,440 ms. The p99 passed 1 s within 4 s of the kill, and was still over 500 ms at the end. |
+
+The spikes at 300,000/s and the overload after the kill are not traced.
+
 ## What gained little
 
 I expected a quarter from the following changes together, and measured 5% side by side (2.30 and 2.19 µs): an event's fields in its object instead of an array with parity bits, a
