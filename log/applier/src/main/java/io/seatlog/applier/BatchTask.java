@@ -1,12 +1,14 @@
 package io.seatlog.applier;
 
+import io.seatlog.command.BatchProcessor;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.FutureRequestId;
+import io.seatlog.command.NewCommands;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
-import io.seatlog.command.StateMachine;
+import java.util.Arrays;
 
 /**
  * Applies one batch at a time, in three steps. The first and the last use only the deduplication table, and the second
@@ -24,19 +26,21 @@ final class BatchTask {
     private final BatchReader commands;
     private final long retryWindowMicros;
     private final LookupBatch lookups = new LookupBatch();
-    private final ByteWriter newResults = new ByteWriter(64);
+    private final BatchProcessor processor;
+    private final NewCommands newCommands;
+    private int[] newIndexes = {};
     private long timestampMicros;
     private int[] commandIndexes = {};
     private byte[] outcomes = {};
-    private int[] resultOffsets = {};
-    private boolean hasOnlyNewCommands;
     private boolean needsRequestHashes;
 
-    BatchTask(PendingCommands pendingCommands, int batchIndex, long retryWindowMicros) {
+    BatchTask(PendingCommands pendingCommands, int batchIndex, long retryWindowMicros, BatchProcessor processor) {
+        this.processor = processor;
         this.pendingCommands = pendingCommands;
         this.batchIndex = batchIndex;
         this.retryWindowMicros = retryWindowMicros;
         commands = pendingCommands.getReader(batchIndex);
+        newCommands = new NewCommands(commands);
     }
 
     /** Decodes the batch, decides which commands are new, and reserves their request IDs. */
@@ -47,12 +51,19 @@ final class BatchTask {
         needsRequestHashes = batch.needsRequestHashes();
         commandIndexes = batch.listCommandIndexes();
         outcomes = new byte[commandIndexes.length];
-        hasOnlyNewCommands = true;
+        if (newIndexes.length < commandIndexes.length) {
+            newIndexes = new int[2 * commandIndexes.length];
+        }
+        int newCount = 0;
         prefetchIndexSlots(table);
         for (int entry = 0; entry < commandIndexes.length; entry++) {
             outcomes[entry] = reserveRequestId(entry);
-            hasOnlyNewCommands &= outcomes[entry] == EXECUTED;
+            if (outcomes[entry] == EXECUTED) {
+                newIndexes[newCount++] = commandIndexes[entry];
+            }
         }
+        newCommands.selectCommands(newIndexes, newCount, timestampMicros);
+        processor.prepareCommands(newCommands);
     }
 
     /**
@@ -111,34 +122,22 @@ final class BatchTask {
                 pendingCommands);
     }
 
-    void executeNewCommands(StateMachine stateMachine) {
-        stateMachine.prefetchCommands(commands, commandIndexes);
-        resultOffsets = new int[commandIndexes.length + 1];
-        newResults.truncate(0);
-        for (int entry = 0; entry < commandIndexes.length; entry++) {
-            if (outcomes[entry] == EXECUTED) {
-                stateMachine.execute(commands.moveTo(commandIndexes[entry]), timestampMicros, newResults);
-                checkResultBytes(newResults.getLength() - resultOffsets[entry]);
-            }
-            resultOffsets[entry + 1] = newResults.getLength();
-        }
-    }
-
-    private static void checkResultBytes(int byteCount) {
-        if (byteCount < 0 || byteCount > StateMachine.MAX_RESULT_BYTES) {
-            throw new IllegalStateException("the state machine wrote a result of " + byteCount + " bytes; the limit is "
-                    + StateMachine.MAX_RESULT_BYTES);
-        }
+    void executeNewCommands() {
+        processor.executeCommands(newCommands);
     }
 
     /** Stores the new results in the table, and returns them together with the first results of the retries. */
     AppliedBatch storeResults() {
-        for (int entry = 0; entry < commandIndexes.length; entry++) {
+        processor.encodeResults(newCommands);
+        int[] resultOffsets = newCommands.getResultOffsets();
+        for (int entry = 0, position = 0; entry < commandIndexes.length; entry++) {
             if (outcomes[entry] == EXECUTED) {
-                storeResult(entry);
+                storeResult(entry, resultOffsets[position], resultOffsets[++position]);
             }
         }
-        AppliedBatch applied = hasOnlyNewCommands ? finishBatch(resultOffsets, newResults) : insertOtherResults();
+        AppliedBatch applied = newCommands.getCount() == commandIndexes.length
+                ? finishBatch(Arrays.copyOf(resultOffsets, commandIndexes.length + 1), newCommands.getResultWriter())
+                : insertOtherResults(resultOffsets);
         lookups.clearLookups();
         return applied;
     }
@@ -159,7 +158,7 @@ final class BatchTask {
         return new AppliedBatch(results, resultSum, needsRequestHashes ? lookups.copyHashes() : new long[0]);
     }
 
-    private void storeResult(int entry) {
+    private void storeResult(int entry, int resultStart, int resultEnd) {
         int commandIndex = commandIndexes[entry];
         int foundPosition = lookups.getFoundPosition(entry);
         int position = foundPosition >= 0 ? foundPosition : findSlot(entry);
@@ -168,16 +167,18 @@ final class BatchTask {
                 commands.getRequestIdHigh(commandIndex),
                 commands.getRequestIdLow(commandIndex),
                 Hashes.computeStoredFingerprint(commands, commandIndex),
-                newResults.getArray(),
-                resultOffsets[entry],
-                resultOffsets[entry + 1] - resultOffsets[entry]);
+                newCommands.getResultWriter().getArray(),
+                resultStart,
+                resultEnd - resultStart);
         segment.setSlot(position, lookups.getHash(entry), address);
     }
 
     /** Every first attempt is in this batch or an earlier one, so its result is in the table. */
-    private AppliedBatch insertOtherResults() {
+    private AppliedBatch insertOtherResults(int[] resultOffsets) {
+        ByteWriter newResults = newCommands.getResultWriter();
         var allResults = new ByteWriter(newResults.getLength() + Long.BYTES);
-        int[] offsets = new int[resultOffsets.length];
+        int[] offsets = new int[commandIndexes.length + 1];
+        int newPosition = 0;
         for (int entry = 0; entry < commandIndexes.length; entry++) {
             if (outcomes[entry] == DUPLICATE) {
                 int position = findSlot(entry);
@@ -191,9 +192,9 @@ final class BatchTask {
             } else if (outcomes[entry] == IN_FUTURE) {
                 long requestMillis = Command.decodeRequestMillis(commands.getRequestIdHigh(commandIndexes[entry]));
                 new FutureRequestId(requestMillis, timestampMicros / 1000).encodeResult(allResults);
-            } else {
-                allResults.writeBytes(
-                        newResults.getArray(), resultOffsets[entry], resultOffsets[entry + 1] - resultOffsets[entry]);
+            } else if (outcomes[entry] == EXECUTED) {
+                int start = resultOffsets[newPosition++];
+                allResults.writeBytes(newResults.getArray(), start, resultOffsets[newPosition] - start);
             }
             offsets[entry + 1] = allResults.getLength();
         }

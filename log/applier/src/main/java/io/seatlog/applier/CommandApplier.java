@@ -65,7 +65,8 @@ public final class CommandApplier {
         this.tableExecutor = tableExecutor;
         var pendingCommands = new PendingCommands();
         tasks = IntStream.range(0, PendingCommands.BATCH_COUNT)
-                .mapToObj(index -> new BatchTask(pendingCommands, index, retryWindowMicros))
+                .mapToObj(index ->
+                        new BatchTask(pendingCommands, index, retryWindowMicros, stateMachine.createBatchProcessor()))
                 .toList();
         finder = new ResultFinder(pendingCommands, retryWindowMicros);
         table = createEmptyTable();
@@ -81,7 +82,7 @@ public final class CommandApplier {
     private AppliedBatch applyInSequence(OrderedBatch batch) {
         BatchTask task = getTask(0);
         task.reserveRequestIds(batch, table);
-        task.executeNewCommands(stateMachine);
+        task.executeNewCommands();
         return task.storeResults();
     }
 
@@ -96,7 +97,7 @@ public final class CommandApplier {
             int batchIndex = index;
             BatchTask task = getTask(index);
             awaitStep(steps.remove());
-            task.executeNewCommands(stateMachine);
+            task.executeNewCommands();
             steps.add(startStep(() -> {
                 results[batchIndex] = task.storeResults();
                 if (batchIndex + tasks.size() < batches.size()) {

@@ -49,6 +49,20 @@ public interface StateMachine {
     }
 
     /**
+     * Returns a new processor, through which a replica executes commands; it reuses a few of them. Override this to move decoding
+     * and encoding off the executing thread. The results must equal those of {@link #execute}.
+     */
+    default BatchProcessor createBatchProcessor() {
+        return commands -> {
+            prefetchCommands(commands.getReader(), commands.copyCommandIndexes());
+            for (int position = 0; position < commands.getCount(); position++) {
+                execute(commands.moveTo(position), commands.getTimestampMicros(), commands.getResultWriter());
+                commands.endResult();
+            }
+        };
+    }
+
+    /**
      * Returns the whole state in parts of at most {@link #MAX_SNAPSHOT_PART_BYTES}. Execution waits for this call, and
      * other threads read the parts afterwards: never modify them. An array that the previous snapshot also held is
      * not written to disk again, so copy-on-write pages make snapshots cheap.
