@@ -271,6 +271,18 @@ public final class CommandApplier {
         return new CheckedParts(parts, new LazyVerifier(stateMachine, parts));
     }
 
+    /** Returns the chunks that {@link #captureParts} omits unless the table is whole. Later captures omit them too. */
+    public List<byte[]> captureRecentChunks() {
+        List<byte[]> chunks = new ArrayList<>();
+        table.sealRecentChunks(chunks);
+        return new CheckedParts(chunks, index -> EntryChunks.verifyChunk(chunks.get(index)));
+    }
+
+    /** Returns a time above that of every request ID in a chunk of the table. */
+    public static long readRequestEndMicros(byte[] chunk) {
+        return (EntryChunks.readBucketNumber(chunk) + 1) * TimeBucket.DURATION_MICROS;
+    }
+
     /** Returns the state without the table, whose bytes differ between replicas. */
     public List<byte[]> captureStateMachineParts() {
         return stateMachine.captureSnapshot();

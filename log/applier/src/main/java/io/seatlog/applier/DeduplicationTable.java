@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The time buckets that have not expired. */
@@ -202,18 +203,23 @@ final class DeduplicationTable {
 
     /** Adds the chunks of the last {@link #captureChunks}, or the restored ones, that have not expired. */
     void listCapturedChunks(List<byte[]> parts) {
-        verifyFields();
-        for (Map.Entry<Long, TimeBucket> entry : buckets.entrySet()) {
-            verifyBucket(entry);
-            entry.getValue().arena.listCapturedChunks(parts);
-        }
+        visitArenas(arena -> arena.listCapturedChunks(parts));
+    }
+
+    /** Adds the chunks that {@link #listCapturedChunks} omits. */
+    void sealRecentChunks(List<byte[]> parts) {
+        visitArenas(arena -> arena.sealRecentChunks(parts));
     }
 
     void captureChunks(List<byte[]> parts) {
+        visitArenas(arena -> arena.captureChunks(parts));
+    }
+
+    private void visitArenas(Consumer<EntryArena> visitor) {
         verifyFields();
         for (Map.Entry<Long, TimeBucket> entry : buckets.entrySet()) {
             verifyBucket(entry);
-            entry.getValue().arena.captureChunks(parts);
+            visitor.accept(entry.getValue().arena);
         }
     }
 }

@@ -85,6 +85,13 @@ final class EntryArena {
         parts.addAll(chunks.subList(0, capturedChunkCount));
     }
 
+    /** Adds the chunks that {@link #listCapturedChunks} omits, and will still omit. They never change afterwards. */
+    void sealRecentChunks(List<byte[]> parts) {
+        sealChunk();
+        allocatedBytesAtSnapshot = allocatedBytes;
+        parts.addAll(chunks.subList(capturedChunkCount, chunks.size()));
+    }
+
     void restoreChunk(byte[] chunk) {
         chunks.add(chunk);
         capturedChunkCount = chunks.size();

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Backup} whose parts stay on the replica's disk until it is closed. It needs no heap for them. */
+/** A {@link Backup} whose parts the replica keeps until it is closed, on its disk or in its deduplication table. */
 public final class PinnedBackup implements AutoCloseable {
     private final Checkpoint checkpoint;
     private final List<Chunk> chunks;

@@ -396,7 +396,10 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     private CompletableFuture<PinnedBackup> createPinnedBackup(CompletableFuture<Checkpoint> future) {
         return future.thenApply(checkpoint -> new PinnedBackup(
-                checkpoint, storage.snapshotStore(), pipeline::repairCheckpoint, () -> pipeline.releaseBackup(future)));
+                checkpoint,
+                storage.checkpoints().getSharedReader(),
+                pipeline::repairCheckpoint,
+                () -> pipeline.releaseBackup(future)));
     }
 
     private static Backup readAndClose(PinnedBackup backup) {

@@ -23,6 +23,11 @@ public interface ChunkStore extends ChunkReader {
         public static final WritePace URGENT = new WritePace(true, () -> {});
     }
 
+    /** Returns the name that {@link #writeChunks} would give to {@code content}. */
+    default Chunk identifyContent(byte[] content) {
+        return Chunk.identifyContent(content);
+    }
+
     /** Whether {@code chunk} is stored, and not known to be damaged. */
     boolean hasChunk(Chunk chunk);
 

@@ -18,8 +18,13 @@ public sealed interface CheckpointEvent {
 
     record Appended(long captureId, long byteCount) implements CheckpointEvent {}
 
-    /** All chunks of a capture are readable, but not yet durable. */
-    record Sealed(long captureId, Checkpoint checkpoint) implements CheckpointEvent {}
+    /**
+     * All chunks of a capture are readable, but not yet durable.
+     *
+     * @param shared the same state for a peer or a backup, or null; see {@link CheckpointStore#getSharedReader}
+     */
+    record Sealed(
+            long captureId, Checkpoint checkpoint, @Nullable Checkpoint shared) implements CheckpointEvent {}
 
     /** @param snapshot see {@link Checkpoint#loadSnapshot} */
     record Saved(Checkpoint checkpoint, Snapshot snapshot) implements CheckpointEvent {}
@@ -33,8 +38,10 @@ public sealed interface CheckpointEvent {
     /**
      * @param plan has the state of the source's checkpoint
      * @param missingPacks the indexes in {@link ChunkPacks#groupChunks} of the source's checkpoint that the plan needs
+     * @param recordPackCount the later packs hold no records
      */
-    record DownloadPlanned(long snapshotId, Checkpoint plan, BitSet missingPacks, long missingBytes)
+    record DownloadPlanned(
+            long snapshotId, Checkpoint plan, BitSet missingPacks, long missingBytes, int recordPackCount)
             implements CheckpointEvent {}
 
     record PackStored(int byteCount) implements CheckpointEvent {}

@@ -8,6 +8,7 @@ import io.seatlog.command.chunk.ChunkStore.WritePace;
 import io.seatlog.core.checkpoint.RecordLog.Delta;
 import io.seatlog.core.checkpoint.RecordLog.Image;
 import io.seatlog.core.execution.CapturedPart;
+import io.seatlog.core.execution.ResultDelta;
 import io.seatlog.core.execution.Snapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 /** Assembles, saves, serves and downloads checkpoints, and decides which chunks are kept. Deterministic, and owned by one thread. */
 public final class CheckpointStore {
     private final ChunkStore chunks;
+    private final SharedTableChunks sharedChunks;
     private final int self;
     private @Nullable List<Chunk> savedRoot;
     private @Nullable Checkpoint download;
-    private @Nullable Checkpoint lastSealed;
+    private CheckpointEvent.@Nullable Sealed lastSealed;
     private List<Checkpoint> pinned = List.of();
 
     private long captureId;
@@ -34,11 +36,17 @@ public final class CheckpointStore {
     /** @param roots those that {@code chunks} was opened with */
     public CheckpointStore(ChunkStore chunks, Roots roots, int self) {
         this.chunks = chunks;
+        sharedChunks = new SharedTableChunks(chunks);
         this.self = self;
         savedRoot = roots.snapshot();
         if (!roots.download().isEmpty() && chunks.hasChunk(roots.download().getFirst())) {
             download = Checkpoint.readRoot(roots.download(), chunks);
         }
+    }
+
+    /** Returns a reader of the pinned checkpoints, whose deduplication table can be partly in memory. Any thread may use it. */
+    public ChunkReader getSharedReader() {
+        return sharedChunks;
     }
 
     /** Returns the checkpoint from which the replica restarts, or null if there is none. */
@@ -82,10 +90,17 @@ public final class CheckpointStore {
             case CheckpointTask.Save save -> saveCheckpoint(save.checkpoint(), pace);
             case CheckpointTask.Pin(List<Checkpoint> checkpoints) -> {
                 pinned = checkpoints;
+                if (!sharedChunks.isEmpty()) {
+                    sharedChunks.retainChunks(collectKeptChunks());
+                }
+                yield null;
+            }
+            case CheckpointTask.WriteExpired(long requestStartMicros, long maxBytes) -> {
+                sharedChunks.writeExpiredChunks(requestStartMicros, maxBytes, pace);
                 yield null;
             }
             case CheckpointTask.ReadPack read -> {
-                List<byte[]> contents = chunks.readChunks(read.chunks());
+                List<byte[]> contents = sharedChunks.readChunks(read.chunks());
                 yield new CheckpointEvent.PackRead(
                         read.peer(),
                         read.snapshotId(),
@@ -119,12 +134,26 @@ public final class CheckpointStore {
                 ResultLog results = cut.results() == null
                         ? ResultLog.EMPTY
                         : ResultLog.appendDelta(base, cut.results(), contents -> chunks.writeChunks(contents, pace));
-                lastSealed = new Checkpoint(cut.snapshot(), assembleRecords(cut, base), written, results);
+                var checkpoint = new Checkpoint(cut.snapshot(), assembleRecords(cut, base), written, results);
+                lastSealed =
+                        new CheckpointEvent.Sealed(captureId, checkpoint, shareCheckpoint(checkpoint, cut.results()));
                 clearCapture();
-                return new CheckpointEvent.Sealed(captureId, lastSealed);
+                return lastSealed;
             }
         }
         return new CheckpointEvent.Appended(captureId, Chunk.sumBytes(written));
+    }
+
+    private @Nullable Checkpoint shareCheckpoint(Checkpoint checkpoint, @Nullable ResultDelta results) {
+        if (results == null) {
+            return checkpoint;
+        }
+        if (results.sharedChunks() == null) {
+            return null;
+        }
+        List<Chunk> parts = new ArrayList<>(checkpoint.parts());
+        parts.addAll(sharedChunks.addChunks(results.sharedChunks()));
+        return new Checkpoint(checkpoint.header(), checkpoint.records(), List.copyOf(parts));
     }
 
     private RecordLog assembleRecords(CapturedPart.Cut cut, @Nullable Checkpoint base) {
@@ -187,14 +216,19 @@ public final class CheckpointStore {
         long missingBytes = Chunk.sumBytes(missing);
         List<List<Chunk>> packs = ChunkPacks.groupChunks(source);
         var missingPacks = new BitSet();
+        int recordPackCount = 0;
+        int remainingRecordChunkCount = source.records().listChunks().size();
         for (int index = 0; index < packs.size(); index++) {
+            recordPackCount += remainingRecordChunkCount > 0 ? 1 : 0;
+            remainingRecordChunkCount -= packs.get(index).size();
             for (Chunk chunk : packs.get(index)) {
                 if (missing.remove(chunk)) {
                     missingPacks.set(index);
                 }
             }
         }
-        return new CheckpointEvent.DownloadPlanned(task.snapshotId(), plan, missingPacks, missingBytes);
+        return new CheckpointEvent.DownloadPlanned(
+                task.snapshotId(), plan, missingPacks, missingBytes, recordPackCount);
     }
 
     /** Returns the manifest's chunk, and then those of the checkpoint that are stored. */
@@ -204,13 +238,23 @@ public final class CheckpointStore {
         return root;
     }
 
-    private void commitRoots(WritePace pace) {
-        List<Chunk> kept = new ArrayList<>(capturedChanges);
+    private Set<Chunk> collectKeptChunks() {
+        Set<Chunk> kept = new HashSet<>(capturedChanges);
         capturedImages.forEach(image -> kept.addAll(image.chunks()));
         if (lastSealed != null) {
-            kept.addAll(lastSealed.listChunks());
+            kept.addAll(lastSealed.checkpoint().listChunks());
+            if (lastSealed.shared() != null) {
+                kept.addAll(lastSealed.shared().parts());
+            }
         }
         pinned.forEach(checkpoint -> kept.addAll(checkpoint.listChunks()));
-        chunks.commitRoots(new Roots(savedRoot, download == null ? List.of() : writeRoot(download, pace)), kept, pace);
+        return kept;
+    }
+
+    private void commitRoots(WritePace pace) {
+        chunks.commitRoots(
+                new Roots(savedRoot, download == null ? List.of() : writeRoot(download, pace)),
+                collectKeptChunks(),
+                pace);
     }
 }

@@ -14,7 +14,7 @@ public sealed interface CheckpointTask {
             case Append append -> append.part.countBytes();
             case ReadPack read -> Chunk.sumBytes(read.chunks);
             case StorePack store -> store.pack.length;
-            case Save _, Pin _, PlanDownload _ -> 0;
+            case Save _, Pin _, PlanDownload _, WriteExpired _ -> 0;
         };
     }
 
@@ -38,8 +38,11 @@ public sealed interface CheckpointTask {
         }
     }
 
-    /** Replaces the checkpoints whose chunks are kept beside the saved one, the last sealed one and the download. */
+    /** Replaces the checkpoints whose chunks are kept beside the saved one, the last sealed ones and the download. */
     record Pin(List<Checkpoint> checkpoints) implements CheckpointTask {}
+
+    /** Of the shared chunks with request IDs before {@code requestStartMicros}, leaves at most {@code maxBytes} on the heap. */
+    record WriteExpired(long requestStartMicros, long maxBytes) implements CheckpointTask {}
 
     record ReadPack(int peer, long snapshotId, int partIndex, List<Chunk> chunks) implements CheckpointTask {}
 

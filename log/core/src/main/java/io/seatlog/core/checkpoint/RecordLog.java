@@ -98,7 +98,7 @@ public record RecordLog(int partitionCount, List<Image> images, List<Delta> delt
                 renewed.nextClearBit(images.getFirst().firstPartition),
                 imageBytes,
                 stateBytes,
-                true);
+                CapturePlan.TableMode.WHOLE);
     }
 
     void encodeLog(ByteWriter output) {

@@ -38,5 +38,10 @@ public sealed interface CapturedPart {
         public List<byte[]> chunks() {
             return snapshot.applierParts();
         }
+
+        /** Whether a peer or a backup can use the capture. */
+        public boolean isShared() {
+            return results == null || results.sharedChunks() != null;
+        }
     }
 }

@@ -10,6 +10,7 @@ import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.IncrementalStateMachine;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
+import io.seatlog.core.execution.CapturePlan.TableMode;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.InstanceId;
@@ -153,9 +154,9 @@ public final class Executor {
                         new RetryJoiner.Attempt(sequence, commands, timestamp, () -> sequence < firstQueuedSequence));
             case ExecutorInput.RetriesDequeued(long firstSequence) -> firstQueuedSequence = firstSequence;
             case ExecutorInput.StartCapture(CapturePlan plan) -> startCapture(plan);
-            case ExecutorInput.RequireWholeTable _ -> {
+            case ExecutorInput.ShareTable _ -> {
                 if (capture != null) {
-                    capture.requireWholeTable();
+                    capture.shareTable();
                 }
             }
             case ExecutorInput.ContinueCapture(long captureId, long byteCount) -> {
@@ -222,7 +223,7 @@ public final class Executor {
         if (!capture.writeSlice(watermark, getHorizon())) {
             return capture.hasOpenPart();
         }
-        ResultDelta results = takeResultDelta(capture.needsWholeTable());
+        ResultDelta results = takeResultDelta(capture.getTableMode());
         reportPart(capture.createCut(createSnapshot(applier.captureParts(List.of(), results == null)), results));
         capture = null;
         return false;
@@ -238,19 +239,19 @@ public final class Executor {
             capture =
                     new RecordCapture(plan, incremental.getRecordTables(), getHorizon(), creditBytes, this::reportPart);
         } else {
-            ResultDelta results = takeResultDelta(plan.needsWholeTable());
+            ResultDelta results = takeResultDelta(plan.tableMode());
             Snapshot snapshot = createSnapshot(applier.captureParts(stateMachine.captureSnapshot(), results == null));
             reportPart(new CapturedPart.Cut(plan.captureId(), snapshot, 0, true, getHorizon(), results));
         }
     }
 
     /** Returns null if the whole table is to be captured. A small one is not worth a longer log. */
-    private @Nullable ResultDelta takeResultDelta(boolean needsWholeTable) {
-        if (needsWholeTable || applier.getTableBytes() <= config.heap().maxSavedTableBytes()) {
+    private @Nullable ResultDelta takeResultDelta(TableMode mode) {
+        if (mode == TableMode.WHOLE || applier.getTableBytes() <= config.heap().maxSavedTableBytes()) {
             resultRecorder.clearResults();
             return null;
         }
-        return resultRecorder.takeDelta(watermark);
+        return resultRecorder.takeDelta(watermark, mode == TableMode.SHARED);
     }
 
     private void reportPart(CapturedPart part) {

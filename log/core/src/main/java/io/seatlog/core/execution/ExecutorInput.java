@@ -42,8 +42,8 @@ public sealed interface ExecutorInput {
     /** Requests the {@link CapturedPart}s of a checkpoint. Ends an earlier capture, as {@link RestoreSnapshot} does. */
     record StartCapture(CapturePlan plan) implements ExecutorInput {}
 
-    /** The capture in progress, if any, gets the whole deduplication table whatever its plan says. */
-    record RequireWholeTable() implements ExecutorInput {}
+    /** The capture in progress, if any, also yields a checkpoint for a peer or a backup, whatever its plan says. */
+    record ShareTable() implements ExecutorInput {}
 
     /** That many bytes of the capture have left the heap. */
     record ContinueCapture(long captureId, long byteCount) implements ExecutorInput {}

@@ -2,6 +2,7 @@ package io.seatlog.core.execution;
 
 import io.seatlog.command.RecordChunks;
 import io.seatlog.command.RecordTable;
+import io.seatlog.core.execution.CapturePlan.TableMode;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ final class RecordCapture {
     private final boolean isFull;
     private final long startHorizon;
     private long creditBytes;
-    private boolean needsWholeTable;
+    private TableMode tableMode;
     private int nextPartition;
     private int remainingPartitionCount;
 
@@ -38,7 +39,7 @@ final class RecordCapture {
     RecordCapture(
             CapturePlan plan, List<RecordTable> tables, long horizon, long creditBytes, Consumer<CapturedPart> output) {
         this.plan = plan;
-        needsWholeTable = plan.needsWholeTable();
+        tableMode = plan.tableMode();
         this.creditBytes = creditBytes;
         this.output = output;
         encoder = new RecordChunks(tables);
@@ -83,12 +84,12 @@ final class RecordCapture {
         return openPartitionCount > 0 || encoder.getByteCount() > 0;
     }
 
-    boolean needsWholeTable() {
-        return needsWholeTable;
+    TableMode getTableMode() {
+        return tableMode;
     }
 
-    void requireWholeTable() {
-        needsWholeTable = true;
+    void shareTable() {
+        tableMode = tableMode == TableMode.RESULTS ? TableMode.SHARED : tableMode;
     }
 
     CapturedPart.Cut createCut(Snapshot snapshot, @Nullable ResultDelta results) {

@@ -97,9 +97,13 @@ public final class ResultRecorder {
     }
 
     /** Returns the results since the last call or {@link #clearResults}, for the capture at {@code watermark}. */
-    ResultDelta takeDelta(long watermark) {
+    ResultDelta takeDelta(long watermark, boolean isShared) {
         closeBlock();
-        var delta = new ResultDelta(baseWatermark, applier.getRetainedRequestStartMicros(), List.copyOf(blocks));
+        var delta = new ResultDelta(
+                baseWatermark,
+                applier.getRetainedRequestStartMicros(),
+                List.copyOf(blocks),
+                isShared ? applier.captureRecentChunks() : null);
         blocks.clear();
         baseWatermark = OptionalLong.of(watermark);
         return delta;

@@ -31,9 +31,11 @@ public record HeapBudget(
 
     private static final long MIN_SHARED_BYTES = 128L << 20;
 
-    /** A capture keeps the table's chunks until they are written, by when up to the table divided by this has expired. */
+    /** A capture keeps the table's chunks until they are written or sent, by when up to the table divided by this has expired. */
     private static final int CAPTURED_TABLE_DIVISOR = 4;
 
+    /** Expires within 14 s at 600,000 commands/s. */
+    private static final long MAX_EXPIRED_TABLE_BYTES = 256L << 20;
     /** About 14,000 commands/s at the default retry window. */
     private static final long MAX_SAVED_TABLE_BYTES = 32L << 20;
 
@@ -192,6 +194,11 @@ public record HeapBudget(
     public long computeMaxBacklogBytes(long tableBytes) {
         long excessBytes = isTableOversized(tableBytes) ? tableBytes - maxDeduplicationBytes : 0;
         return Math.max(maxStoreBytes / MIN_BACKLOG_DIVISOR, maxStoreBytes - excessBytes);
+    }
+
+    /** Returns how much of the expired table may stay on the heap for a peer or a backup. */
+    public long getMaxExpiredTableBytes() {
+        return Math.min(MAX_EXPIRED_TABLE_BYTES, maxDeduplicationBytes / CAPTURED_TABLE_DIVISOR);
     }
 
     /** Returns the limit of all queues to peers together. */

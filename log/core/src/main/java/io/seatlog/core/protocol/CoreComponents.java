@@ -138,7 +138,7 @@ final class CoreComponents {
         trigger = new RecoveryTrigger(config, store, detector, abstentions, clock);
         recovery = new Recovery(config, store, rejoin, detector, clock, outbox, counters, random);
         feed = new ExecutorFeed(store, clock, outbox);
-        checkpoints = new CheckpointTracker(feed, outbox, seed);
+        checkpoints = new CheckpointTracker(config, feed, outbox, seed);
         snapshotFetcher = new SnapshotFetcher(heap, checkpoints, feed, detector, clock, outbox, counters);
         var snapshotSender = new SnapshotSender(checkpoints, store, detector, clock, outbox, random);
         backlogLimit = new BacklogLimit(config, store, feed, detector, clock, outbox);

@@ -126,7 +126,7 @@ final class SnapshotInstaller {
             case CheckpointEvent.Appended appended -> tracker.onPartAppended(appended);
             case CheckpointEvent.Sealed sealed -> {
                 if (tracker.onSealed(sealed)) {
-                    snapshotSender.onSealed(sealed.checkpoint());
+                    snapshotSender.onSealed(sealed.shared());
                     compaction.onSealed(sealed.checkpoint());
                 }
             }
@@ -202,7 +202,7 @@ final class SnapshotInstaller {
     private void continueFinalCapture(CheckpointEvent event) {
         if (event instanceof CheckpointEvent.Appended appended) {
             tracker.onPartAppended(appended);
-        } else if (event instanceof CheckpointEvent.Sealed(long captureId, Checkpoint checkpoint)
+        } else if (event instanceof CheckpointEvent.Sealed(long captureId, Checkpoint checkpoint, var _)
                 && captureId == CapturePlan.FINAL.captureId()
                 && checkpoint.getWatermark() >= requiredWatermark) {
             outbox.addCheckpointTask(new CheckpointTask.Save(checkpoint, CheckpointTask.Save.Condition.NONE));

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -123,27 +124,43 @@ class IncrementalCheckpointTest extends Scenario {
     /** The restore and the backlog would take long enough for the peers to drop the next instances. */
     @Test
     void longRebuildUnderLoadInstallsOnlyARecentCheckpoint() {
-        getReplica(R4).config = createSettings()
-                .setMaxStoreBytes(1 << 30)
-                .setMaxSavedTableBytes(0)
-                .createConfig(R4);
-        for (int source : List.of(R0, R1, R2, R3)) {
-            getReplica(source).config =
-                    createSettings().setMaxStoreBytes(1 << 30).createConfig(source);
-            restartReplicas(source);
-            runUntilServing(source);
-        }
-        restartWithEmptyDisk(R4);
+        enlargeStores();
         long startMicros = cluster.getTime();
-        for (int step = 0; step < 300 && getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) == 0; step++) {
-            runLoad(4 * COMMAND_INTERVAL, IncrementalCheckpointTest::isPack);
-            deliverOnePack();
-        }
+        rebuildOverSlowLink();
 
         assertThat(cluster.getTime() - startMicros).isGreaterThan(25 * SECOND);
         assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isOne();
         assertThat(getReplica(R4).readSavedCheckpoint().checkpoint().getWatermark())
                 .isGreaterThan(startMicros + 20 * SECOND);
+        assertEqualStates(R4);
+    }
+
+    @Test
+    void roundThatWillNotBeInstalledOmitsTheDeduplicationTable() {
+        enlargeStores();
+        for (int step = 0; step < 20; step++) {
+            cluster.submitRequests(
+                    R0,
+                    IntStream.range(1000 * step, 1000 * (step + 1))
+                            .mapToObj(index -> createRequest("y" + index, KEY + index % 100))
+                            .toList());
+            runFor(COMMAND_INTERVAL);
+        }
+
+        rebuildOverSlowLink();
+
+        SnapshotPart manifest = cluster.sentPackets.stream()
+                .map(Packet::message)
+                .filter(SnapshotPart.class::isInstance)
+                .map(SnapshotPart.class::cast)
+                .findFirst()
+                .orElseThrow();
+        assertThat(listSent(SnapshotRequest.class, R4))
+                .filteredOn(request -> request.snapshotId() == manifest.snapshotId())
+                .map(SnapshotRequest::partIndex)
+                .contains(manifest.partCount() - 1)
+                .doesNotContain(manifest.partCount() - 2, manifest.partCount() - 3);
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isOne();
         assertEqualStates(R4);
     }
 
@@ -194,6 +211,27 @@ class IncrementalCheckpointTest extends Scenario {
 
     private static Settings createSettings() {
         return new Settings().enableEagerCompaction().setSnapshotIntervalMicros(2 * SECOND);
+    }
+
+    private void enlargeStores() {
+        getReplica(R4).config = createSettings()
+                .setMaxStoreBytes(1 << 30)
+                .setMaxSavedTableBytes(0)
+                .createConfig(R4);
+        for (int source : List.of(R0, R1, R2, R3)) {
+            getReplica(source).config =
+                    createSettings().setMaxStoreBytes(1 << 30).createConfig(source);
+            restartReplicas(source);
+            runUntilServing(source);
+        }
+    }
+
+    private void rebuildOverSlowLink() {
+        restartWithEmptyDisk(R4);
+        for (int step = 0; step < 300 && getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) == 0; step++) {
+            runLoad(4 * COMMAND_INTERVAL, IncrementalCheckpointTest::isPack);
+            deliverOnePack();
+        }
     }
 
     private RecordLog getRecords(int replica) {

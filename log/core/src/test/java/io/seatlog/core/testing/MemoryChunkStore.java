@@ -80,7 +80,8 @@ public final class MemoryChunkStore implements ChunkStore {
     }
 
     /** The tests' compiler has no intrinsic for SHA-256. */
-    private static Chunk identifyContent(byte[] content) {
+    @Override
+    public Chunk identifyContent(byte[] content) {
         var hash = ByteBuffer.wrap(Hashing.murmur3_128().hashBytes(content).asBytes());
         return new Chunk(hash.getLong(), hash.getLong(), content.length);
     }

@@ -7,6 +7,7 @@ import io.seatlog.core.execution.CapturedPart;
 import io.seatlog.core.execution.ExecutorOutput;
 import io.seatlog.core.model.Proposal;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -84,7 +85,7 @@ final class BackupCapture {
         } else if (output instanceof ExecutorOutput.Progress progress && !pendingBackups.isEmpty()) {
             pendingBackups.removeIf(pending -> pending.future.isDone());
             pendingBackups.forEach(pending -> checkBackup(pending, progress.watermark()));
-        } else if (output instanceof ExecutorOutput.PartCaptured(CapturedPart.Cut cut) && cut.results() == null) {
+        } else if (output instanceof ExecutorOutput.PartCaptured(CapturedPart.Cut cut) && cut.isShared()) {
             pendingBackups.stream()
                     .filter(pending -> pending.isDue)
                     .forEach(pending -> pending.captureId = OptionalLong.of(cut.captureId()));
@@ -97,9 +98,10 @@ final class BackupCapture {
             if (!pending.captureId.equals(OptionalLong.of(sealed.captureId())) || failIfUntrusted(pending)) {
                 return false;
             }
-            pins.add(new Pin(pending.future, sealed.checkpoint()));
+            Checkpoint checkpoint = Objects.requireNonNull(sealed.shared());
+            pins.add(new Pin(pending.future, checkpoint));
             var _ = CompletableFuture.runAsync(() -> {
-                if (!pending.future.complete(sealed.checkpoint())) {
+                if (!pending.future.complete(checkpoint)) {
                     releaseBackup(pending.future);
                 }
             });

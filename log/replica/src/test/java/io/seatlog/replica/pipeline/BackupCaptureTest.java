@@ -47,12 +47,12 @@ class BackupCaptureTest {
 
         capture.observeOutput(new ExecutorOutput.PartCaptured(new CapturedPart.Cut(1, snapshot, 0, true, 0, null)));
         capture.observeOutput(createProgress(5_000_000));
-        capture.onSealed(new CheckpointEvent.Sealed(1, checkpoint));
+        capture.onSealed(new CheckpointEvent.Sealed(1, checkpoint, checkpoint));
         assertThat(capture.hasDueBackup()).isTrue();
         assertThat(capture.listPinnedCheckpoints()).isEmpty();
 
         capture.observeOutput(new ExecutorOutput.PartCaptured(new CapturedPart.Cut(2, snapshot, 0, true, 0, null)));
-        capture.onSealed(new CheckpointEvent.Sealed(2, checkpoint));
+        capture.onSealed(new CheckpointEvent.Sealed(2, checkpoint, checkpoint));
         assertThat(backup).succeedsWithin(Duration.ofSeconds(20)).isSameAs(checkpoint);
         assertThat(capture.listPinnedCheckpoints()).containsExactly(checkpoint);
 

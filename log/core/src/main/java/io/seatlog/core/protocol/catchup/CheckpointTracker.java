@@ -1,12 +1,15 @@
 package io.seatlog.core.protocol.catchup;
 
+import io.seatlog.command.FutureRequestId;
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.checkpoint.RecordLog;
 import io.seatlog.core.execution.CapturePlan;
+import io.seatlog.core.execution.CapturePlan.TableMode;
 import io.seatlog.core.execution.CapturedPart;
 import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.results.ExecutorFeed;
 import io.seatlog.core.protocol.runtime.Outbox;
 import java.util.ArrayList;
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one capture at a time for all who need a checkpoint, and knows which checkpoint the executor's state continues. */
 public final class CheckpointTracker {
+    private static final long EXPIRY_INTERVAL_MICROS = 500_000;
+
+    private final CoreConfig config;
     private final ExecutorFeed feed;
     private final Outbox outbox;
 
@@ -25,11 +31,17 @@ public final class CheckpointTracker {
     private boolean isCapturing;
     private boolean hasDamagedChunk;
     private boolean needsWholeTable;
+    private boolean needsSharedCheckpoint;
+    /** The executed watermark at which the last shared chunk of the table has expired. */
+    private long sharedUntil;
+
+    private long expiredAt;
     private long capturedCommandCount;
 
     /** @param seed distinguishes the captures from those of an earlier tracker of the same executor */
-    public CheckpointTracker(ExecutorFeed feed, Outbox outbox, long seed) {
+    public CheckpointTracker(CoreConfig config, ExecutorFeed feed, Outbox outbox, long seed) {
         captureId = seed >>> 2;
+        this.config = config;
         this.feed = feed;
         this.outbox = outbox;
     }
@@ -43,6 +55,9 @@ public final class CheckpointTracker {
         base = hasState && previous.isCapturing ? null : previous.base;
         hasDamagedChunk = previous.hasDamagedChunk;
         needsWholeTable = previous.needsWholeTable || previous.isCapturing;
+        needsSharedCheckpoint = previous.needsSharedCheckpoint;
+        sharedUntil = previous.sharedUntil;
+        expiredAt = previous.expiredAt;
         capturedCommandCount = previous.capturedCommandCount;
     }
 
@@ -50,12 +65,12 @@ public final class CheckpointTracker {
         return base;
     }
 
-    /** Requests a self-contained checkpoint. Others can be sealed before it. */
+    /** Requests a checkpoint for a peer or a backup. Others can be sealed before it. */
     public void requestCapture() {
-        if (isCapturing && !needsWholeTable) {
-            outbox.sendToExecutor(new ExecutorInput.RequireWholeTable());
+        if (isCapturing && !needsSharedCheckpoint) {
+            outbox.sendToExecutor(new ExecutorInput.ShareTable());
         }
-        needsWholeTable = true;
+        needsSharedCheckpoint = true;
         requestLocalCapture();
     }
 
@@ -89,10 +104,27 @@ public final class CheckpointTracker {
         isCapturing = false;
         base = sealed.checkpoint();
         needsWholeTable &= !base.isSelfContained();
-        if (needsWholeTable) {
+        needsSharedCheckpoint &= sealed.shared() == null;
+        if (sealed.shared() != null && !base.isSelfContained()) {
+            sharedUntil = base.header().getHorizon()
+                    + FutureRequestId.MAX_LEAD_MICROS
+                    + config.retryWindowMicros()
+                    + EXPIRY_INTERVAL_MICROS;
+        }
+        if (needsSharedCheckpoint) {
             startCapture();
         }
         return true;
+    }
+
+    /** Keeps a slow peer or backup from holding an expired table on the heap. */
+    void writeExpiredChunks() {
+        long watermark = feed.getProgress().watermark();
+        if (expiredAt < sharedUntil && watermark - expiredAt >= EXPIRY_INTERVAL_MICROS) {
+            expiredAt = watermark;
+            outbox.addCheckpointTask(new CheckpointTask.WriteExpired(
+                    watermark - config.retryWindowMicros(), config.heap().getMaxExpiredTableBytes()));
+        }
     }
 
     public void restoreCheckpoint(CheckpointEvent.Saved saved) {
@@ -116,8 +148,9 @@ public final class CheckpointTracker {
         long commandCount = feed.getProgress().executedCommandCount();
         RecordLog records = base == null || hasDamagedChunk ? RecordLog.EMPTY : base.records();
         CapturePlan plan = records.planCapture(++captureId, commandCount - capturedCommandCount);
-        outbox.sendToExecutor(
-                new ExecutorInput.StartCapture(needsWholeTable || hasDamagedChunk ? plan : plan.allowResultDelta()));
+        TableMode mode = needsSharedCheckpoint ? TableMode.SHARED : TableMode.RESULTS;
+        outbox.sendToExecutor(new ExecutorInput.StartCapture(
+                plan.withTableMode(needsWholeTable || hasDamagedChunk ? TableMode.WHOLE : mode)));
         capturedCommandCount = commandCount;
         hasDamagedChunk = false;
         isCapturing = true;

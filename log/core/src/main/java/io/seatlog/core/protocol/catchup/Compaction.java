@@ -75,6 +75,7 @@ public final class Compaction {
 
     public void runChecks() {
         truncateStore();
+        tracker.writeExpiredChunks();
         long now = clock.getMonotonicMicros();
         long commandCount = feed.getProgress().executedCommandCount();
         long elapsedMicros = Math.max(

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ public final class SnapshotFetcher {
     /** Allows 19 s for the first pack. A link that needs longer has hardly the bandwidth for heartbeats. */
     private static final long MAX_TIMEOUT_FACTOR = 16;
 
-    /** A source must capture its changes and write its table before the first part. Its table's size reflects both. */
+    /** A source must capture its changes and hash its table before the first part. Its table's size reflects both. */
     private static final long CAPTURE_BYTES_PER_MICRO = 50;
 
     /** After a longer transfer under load, fetching the changes since is faster than executing their commands. */
@@ -99,6 +100,10 @@ public final class SnapshotFetcher {
     private long snapshotId;
     private int pieceCount;
     private int partCount;
+    /** The index of the first part without records, or Integer.MAX_VALUE once that has been requested. */
+    private int firstTablePart = Integer.MAX_VALUE;
+
+    private boolean skipsTable;
     private int receivedPartCount;
 
     /** Null until the manifest has been compared with the stored chunks. */
@@ -225,6 +230,8 @@ public final class SnapshotFetcher {
                 .orElseThrow()
                 .index;
         snapshotId = 0;
+        firstTablePart = Integer.MAX_VALUE;
+        skipsTable = false;
         receivedPartCount = 0;
         packBytes = 0;
         receivedBytes = 0;
@@ -313,7 +320,7 @@ public final class SnapshotFetcher {
         failureTimes.clear();
         timeoutFactor = 1;
         timedOutMask = 0;
-        isInstalling = !needsAnotherRound(checkpoint);
+        isInstalling = !skipsTable && !needsAnotherRound(checkpoint);
         skippedDuration = isInstalling ? Long.MAX_VALUE : progressAt - startedAt;
         return isInstalling ? checkpoint : null;
     }
@@ -336,6 +343,7 @@ public final class SnapshotFetcher {
         planned.missingPacks().stream().forEach(packIndex -> missingParts.set(pieceCount + packIndex));
         // This request tells the source that the next transfer needs a new snapshot.
         missingParts.set(partCount - 1);
+        firstTablePart = pieceCount + planned.recordPackCount();
         previousMissingBytes = missingBytes;
         missingBytes = planned.missingBytes();
         isMostlyRecords = Chunk.sumBytes(plan.records().listChunks()) > Chunk.sumBytes(plan.parts());
@@ -387,9 +395,23 @@ public final class SnapshotFetcher {
         for (int index = missingParts.nextSetBit(0);
                 index >= 0 && requestTimes.size() < window && unwrittenBytes < windowBytes;
                 index = missingParts.nextSetBit(index)) {
+            if (index >= firstTablePart) {
+                index = skipExpiringTable(index);
+            }
             missingParts.clear(index);
             requestPart(index);
         }
+    }
+
+    /** Most of the table expires before the next round ends, so only a round that may be installed fetches it. Returns the next part. */
+    private int skipExpiringTable(int index) {
+        firstTablePart = Integer.MAX_VALUE;
+        skipsTable = needsAnotherRound(Objects.requireNonNull(plan));
+        if (!skipsTable) {
+            return index;
+        }
+        missingParts.clear(index, partCount - 1);
+        return partCount - 1;
     }
 
     public void finishInstallation() {

@@ -23,7 +23,7 @@ import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Serves checkpoints to lagging peers. Each is captured on request, and its chunks are read from the disk. */
+/** Serves checkpoints to lagging peers. Each is captured on request. */
 public final class SnapshotSender {
     /** The part index of the answer to an unknown snapshot ID. */
     static final int UNKNOWN_SNAPSHOT_INDEX = EnvelopeDecoder.MAX_SNAPSHOT_PART_COUNT;
@@ -104,8 +104,8 @@ public final class SnapshotSender {
         }
     }
 
-    public void onSealed(Checkpoint checkpoint) {
-        if (waitingPeers.isEmpty() || !checkpoint.isSelfContained()) {
+    public void onSealed(@Nullable Checkpoint checkpoint) {
+        if (waitingPeers.isEmpty() || checkpoint == null) {
             return;
         }
         var content = new Content(checkpoint, ChunkPacks.splitManifest(checkpoint), ChunkPacks.groupChunks(checkpoint));
