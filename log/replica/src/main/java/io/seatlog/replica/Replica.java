@@ -17,6 +17,7 @@ import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.replica.pipeline.PhaseTimes;
 import io.seatlog.replica.pipeline.Pipeline;
 import io.seatlog.storage.CorruptedStorageException;
 import io.seatlog.storage.FileDisk;
@@ -303,6 +304,10 @@ public final class Replica implements CommandLog, AutoCloseable {
         var future = new CompletableFuture<Checkpoint>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
         pipeline.requestLocalBackup(future);
         return createPinnedBackup(future);
+    }
+
+    public PhaseTimes getPhaseTimes() {
+        return pipeline.getPhaseTimes();
     }
 
     /** Returns this replica's epoch, which can lag behind the cluster's. A newcomer has the first until it hears of its own. */

@@ -24,6 +24,7 @@ import io.seatlog.server.http.Route;
 import io.seatlog.server.membership.MemberDirectory;
 import io.seatlog.server.membership.MembersService;
 import io.seatlog.server.membership.ServerEpochSupport;
+import io.seatlog.server.metrics.TimingService;
 import io.seatlog.server.warmup.Warmup;
 import io.seatlog.storage.WrongOwnerException;
 import io.seatlog.transport.NetworkEmulation;
@@ -57,6 +58,7 @@ public final class SeatServer implements AutoCloseable {
         this.frontEnd = frontEnd;
         this.readSide = readSide;
         readSide.registerMetrics(frontEnd.getMetrics());
+        frontEnd.getMetrics().addCollector(() -> TimingService.collectMetrics(replica.getPhaseTimes()));
         readSide.startSampling(readSide.guardLog(warmup.getGatedLog()), replica, members, frontEnd);
     }
 
@@ -168,6 +170,7 @@ public final class SeatServer implements AutoCloseable {
             var members = new MemberDirectory(config, replica::getEpoch);
             var membersService = new MembersService(config, name, replica, members, epochSupport);
             services.add(membersService.createService());
+            services.add(GrpcService.create(new TimingService(replica.getPhaseTimes()), Access.allowScopes(Scope.METRICS)));
             List<Route> routes = new ArrayList<>(readSide.listRoutes());
             routes.add(membersService.createRoute());
             config.emulation()

@@ -11,6 +11,9 @@ import io.seatlog.api.members.Epoch;
 import io.seatlog.api.members.EpochStatus;
 import io.seatlog.api.members.GetEpochRequest;
 import io.seatlog.api.members.MembersGrpc;
+import io.seatlog.api.timing.GetPhaseTimesRequest;
+import io.seatlog.api.timing.PhaseTimesResponse;
+import io.seatlog.api.timing.TimingGrpc;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.ReplicaConfig;
 import java.time.Duration;
@@ -45,6 +48,17 @@ public final class AdminConnection implements AutoCloseable {
         return SeatLogGrpc.newBlockingStub(channel)
                 .withDeadlineAfter(timeout)
                 .getStatus(GetStatusRequest.getDefaultInstance());
+    }
+
+    /** Returns no group if the replica is down, or does not measure its phases. */
+    PhaseTimesResponse fetchPhaseTimes(Duration timeout) {
+        try {
+            return TimingGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(timeout)
+                    .getPhaseTimes(GetPhaseTimesRequest.getDefaultInstance());
+        } catch (StatusRuntimeException _) {
+            return PhaseTimesResponse.getDefaultInstance();
+        }
     }
 
     EpochStatus getEpoch(Duration timeout) {

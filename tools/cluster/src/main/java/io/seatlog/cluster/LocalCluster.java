@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.seatlog.api.Faults;
 import io.seatlog.api.ReplicaStatus;
+import io.seatlog.api.timing.PhaseTimesResponse;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
@@ -193,6 +194,10 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the replica's status, or nothing if it does not answer within 2 s. */
     public Optional<ReplicaStatus> fetchStatus(String name) {
         return getMember(name).connection().fetchStatus(STATUS_TIMEOUT);
+    }
+
+    public PhaseTimesResponse fetchPhaseTimes(String name) {
+        return getMember(name).connection().fetchPhaseTimes(STATUS_TIMEOUT);
     }
 
     /** Returns whether the replica has a process, even a paused one. */

@@ -73,6 +73,10 @@ final class ExecutorStage implements Stage<QueuedInputs> {
         queue.add(new QueuedInputs(List.of(), 0));
     }
 
+    long getStepStartMicros() {
+        return queue.getStepStartMicros();
+    }
+
     StageDelay getDelay(long monotonicMicros) {
         return queue.getDelay(monotonicMicros);
     }

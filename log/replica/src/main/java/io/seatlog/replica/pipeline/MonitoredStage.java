@@ -56,6 +56,11 @@ final class MonitoredStage<T> implements Stage<T>, StageQueue<T> {
         queue.runStep();
     }
 
+    /** Returns Long.MAX_VALUE between steps. */
+    long getStepStartMicros() {
+        return stepStartedAt;
+    }
+
     boolean hasQueuedItems() {
         return !arrivalTimes.isEmpty();
     }

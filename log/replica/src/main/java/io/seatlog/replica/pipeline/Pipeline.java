@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 public final class Pipeline implements CommandLog {
     private final Environment environment;
     private final BackupCapture backupCapture;
+    private final PhaseTracker phases;
     private final ProtocolStage protocol;
     private final LogStage log;
     private final ExecutorStage executor;
@@ -53,6 +54,7 @@ public final class Pipeline implements CommandLog {
                 return environment.readMonotonicMicros() * 1000;
             }
         });
+        phases = new PhaseTracker(environment::readMonotonicMicros);
         protocol = new ProtocolStage(
                 environment,
                 core,
@@ -85,12 +87,12 @@ public final class Pipeline implements CommandLog {
 
     @Override
     public void submit(Batch commands, Consumer<Results> listener) {
-        protocol.submitCommands(commands, false, listener);
+        protocol.submitCommands(commands, false, phases.trackSubmission(listener));
     }
 
     @Override
     public void submitRetries(Batch commands, Consumer<Results> listener) {
-        protocol.submitCommands(commands, true, listener);
+        protocol.submitCommands(commands, true, phases.trackSubmission(listener));
     }
 
     @Override
@@ -138,6 +140,10 @@ public final class Pipeline implements CommandLog {
                     List.of("The protocol thread does not respond. Take a thread dump, and restart this replica."));
         }
         return status;
+    }
+
+    public PhaseTimes getPhaseTimes() {
+        return phases.times;
     }
 
     public long readClusterMicros() {
@@ -218,11 +224,13 @@ public final class Pipeline implements CommandLog {
 
     private void onOutput(Output output) {
         environment.observeOutput(output);
+        phases.observeOutput(output, protocol.getSelfIndex());
         log.addOutput(output);
     }
 
     private void onOutputDurable(Output output) {
         environment.observeDurableOutput(output);
+        phases.observeDurableOutput(output);
         if (!output.records().isEmpty()) {
             protocol.setSyncedPosition(output.records().getLast().envelope().position());
         }
@@ -232,7 +240,9 @@ public final class Pipeline implements CommandLog {
 
     private void onExecutorOutput(ExecutorOutput output) {
         backupCapture.observeOutput(output);
-        protocol.addExecutorOutput(output);
+        long[] phaseEnds = phases.observeExecutorOutput(output, executor.getStepStartMicros());
+        protocol.addExecutorOutput(
+                output, core -> phases.reportResults(phaseEnds, () -> core.onExecutorOutput(output)));
     }
 
     private void onCheckpointEvent(CheckpointEvent event) {

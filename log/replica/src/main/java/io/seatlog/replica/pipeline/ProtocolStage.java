@@ -134,8 +134,9 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         }
     }
 
-    void addExecutorOutput(ExecutorOutput output) {
-        var input = new Input(0, false, current -> current.onExecutorOutput(output));
+    /** @param action passes {@code output} to the core */
+    void addExecutorOutput(ExecutorOutput output, Consumer<ReplicaCore> action) {
+        var input = new Input(0, false, action);
         if (output instanceof ExecutorOutput.Progress) {
             queue.addWithoutWakeup(input);
         } else if (output instanceof ExecutorOutput.Executed && isPaused()) {
@@ -163,6 +164,11 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     LogStatus getStatus() {
         return publisher.getStatus();
+    }
+
+    /** Only within a step. */
+    int getSelfIndex() {
+        return core.getConfig().self();
     }
 
     Epoch getLatestEpoch() {

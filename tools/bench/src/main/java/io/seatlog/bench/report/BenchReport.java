@@ -31,6 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param afterHeal the requests that were scheduled after the last {@code heal}
  * @param peakRssMib of the largest replica; like {@code replicaCpuSeconds}, 0 for replicas on other machines
  * @param generatorCpuSeconds during the load, checker included
+ * @param phases by replica, and under {@link #ALL_REPLICAS}; without the time in the client, the network and the front end
  * @param reads only with a read rate
  * @param timeline by the second in which replies arrived
  * @param scheduledTimeline by the second in which requests were scheduled
@@ -73,10 +74,14 @@ public record BenchReport(
         double replicaCpuSeconds,
         double generatorCpuSeconds,
         Map<String, Replica> replicas,
+        Map<String, PhaseReport> phases,
         @Nullable ReadReport reads,
         CheckReport check,
         List<TimelineSecond> timeline,
         List<ScheduledCounters.Second> scheduledTimeline) {
+
+    /** No replica can have this name. */
+    public static final String ALL_REPLICAS = "(all)";
 
     /** The requests of one region, or of several together. */
     public record Region(

@@ -1,6 +1,7 @@
 package io.seatlog.bench.report;
 
 import io.seatlog.api.Status;
+import io.seatlog.api.timing.PhaseTimesResponse;
 import io.seatlog.bench.check.CheckReport;
 import io.seatlog.bench.load.RegionCounters;
 import io.seatlog.bench.load.RegionCounters.Counter;
@@ -34,6 +35,7 @@ public final class Measurement implements AutoCloseable {
     private final List<Histogram> regionLatencies;
     private final List<TimelineSecond> timeline = new ArrayList<>();
     private final Map<String, BenchReport.Replica> replicas = new LinkedHashMap<>();
+    private final Map<String, PhaseReport> phases = new LinkedHashMap<>();
     private final Duration initialCpuTime = readCpuTime();
     private Disturbance disturbance = new Disturbance(0, 0, 0, 0);
     private Duration cpuTime = Duration.ZERO;
@@ -92,6 +94,12 @@ public final class Measurement implements AutoCloseable {
         disturbance = newDisturbance;
         cpuTime = readCpuTime().minus(initialCpuTime);
         monitors.forEach(monitor -> replicas.put(monitor.name, monitor.finishMonitoring(disturbance)));
+        List<PhaseTimesResponse> responses = new ArrayList<>();
+        for (ReplicaMonitor monitor : monitors) {
+            responses.add(monitor.fetchPhaseTimes());
+            phases.compute(monitor.name, (_, _) -> PhaseReport.summarizeTimes(List.of(responses.getLast())));
+        }
+        phases.compute(BenchReport.ALL_REPLICAS, (_, _) -> PhaseReport.summarizeTimes(responses));
     }
 
     public BenchReport createReport(
@@ -157,6 +165,7 @@ public final class Measurement implements AutoCloseable {
                         .sum(),
                 cpuTime.toMillis() / 1e3,
                 replicas,
+                phases,
                 reads,
                 check,
                 List.copyOf(timeline),

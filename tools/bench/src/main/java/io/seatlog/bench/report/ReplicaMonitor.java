@@ -1,6 +1,7 @@
 package io.seatlog.bench.report;
 
 import io.seatlog.api.ReplicaStatus;
+import io.seatlog.api.timing.PhaseTimesResponse;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.command.Metric;
 import java.time.Duration;
@@ -35,6 +36,7 @@ final class ReplicaMonitor implements AutoCloseable {
     private final double initialCpuSeconds;
     private Map<String, Long> metrics = Map.of();
     private @Nullable String state;
+    private volatile PhaseTimesResponse initialPhaseTimes = PhaseTimesResponse.getDefaultInstance();
     private long peakRetainedBytes;
     /** The first of the polls that have all found the replica ready, up to the latest; null if that one did not. */
     private @Nullable Long readySinceUnixMillis;
@@ -47,6 +49,7 @@ final class ReplicaMonitor implements AutoCloseable {
     }
 
     private void pollUntilClosed() {
+        initialPhaseTimes = cluster.fetchPhaseTimes(name);
         try {
             while (true) {
                 Optional<ReplicaStatus> status = cluster.fetchStatus(name);
@@ -110,6 +113,11 @@ final class ReplicaMonitor implements AutoCloseable {
     /** Returns the time of the first poll from {@code startUnixMillis} on that found the replica ready. */
     synchronized Optional<Long> findFirstReadyUnixMillis(long startUnixMillis) {
         return Optional.ofNullable(readyUnixMillis.ceiling(startUnixMillis));
+    }
+
+    /** Returns the phases of the commands since the first poll. */
+    PhaseTimesResponse fetchPhaseTimes() {
+        return PhaseReport.subtractTimes(cluster.fetchPhaseTimes(name), initialPhaseTimes);
     }
 
     /** Stops polling, and returns the replica's last measurements. */

@@ -4,6 +4,8 @@ import com.google.errorprone.annotations.FormatMethod;
 import io.seatlog.bench.check.CheckReport;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /** The readable forms of the measurements. */
@@ -62,6 +64,7 @@ public final class TextReport {
                     report.outsideHotEventLatencyMs().p99(),
                     report.successfulHoldLatencyMs().p99());
         }
+        output.appendPhases(report.phases());
         ReadReport reads = report.reads();
         if (reads != null) {
             output.appendText(
@@ -144,6 +147,33 @@ public final class TextReport {
                 region.unknown(),
                 region.retried(),
                 region.slowestAnswerMs());
+    }
+
+    private void appendPhases(Map<String, PhaseReport> phases) {
+        PhaseReport all = phases.get(BenchReport.ALL_REPLICAS);
+        if (all == null) {
+            return;
+        }
+        appendText("Phases in the replica, ms: a typical command, and the slowest 1%%%n%-14s", "");
+        phases.keySet().forEach(name -> appendText(" %14s", name));
+        for (String phase : all.typicalMs().keySet()) {
+            appendPhaseRow(phase, phases, times -> times.getOrDefault(phase, 0.0));
+        }
+        appendPhaseRow(
+                "total",
+                phases,
+                times -> times.values().stream().mapToDouble(ms -> ms).sum());
+        appendText("%n%n");
+    }
+
+    private void appendPhaseRow(
+            String title, Map<String, PhaseReport> phases, ToDoubleFunction<Map<String, Double>> selectMs) {
+        appendText("%n%-14s", title);
+        for (PhaseReport report : phases.values()) {
+            appendText(
+                    " %7.1f %6.1f",
+                    selectMs.applyAsDouble(report.typicalMs()), selectMs.applyAsDouble(report.slowestMs()));
+        }
     }
 
     private void appendCheck(CheckReport check) {

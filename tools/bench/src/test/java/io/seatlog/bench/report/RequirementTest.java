@@ -101,6 +101,7 @@ class RequirementTest {
                 0,
                 0,
                 Map.of("sydney", sydney, "tokyo", tokyo),
+                Map.of(),
                 null,
                 check,
                 timeline,
