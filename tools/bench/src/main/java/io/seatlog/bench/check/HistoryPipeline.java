@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -20,9 +20,6 @@ final class HistoryPipeline implements AutoCloseable {
     static final long SILENCE_TIMEOUT_MILLIS = 2_000;
 
     static final int QUEUE_BYTES = (int) Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 32);
-
-    /** The catalog's model is slower than the replicas, so it needs a longer backlog. */
-    private static final int CATALOG_QUEUE_BYTES = 2 * (QUEUE_BYTES - 1);
 
     private static final int SLOT_COUNT = 4;
 
@@ -38,9 +35,8 @@ final class HistoryPipeline implements AutoCloseable {
 
     private final ReplicaHistory history;
     private final Findings findings;
-    private final int queueBytes;
-    private final Semaphore freeBytes;
-    private final BlockingQueue<HistoryChunk> chunks = new LinkedBlockingQueue<>();
+    private final HistoryBacklog backlog = HistoryBacklog.create(QUEUE_BYTES);
+    private final AtomicLong queuedChunkCount = new AtomicLong();
     private final BlockingQueue<Slot> freeSlots = new LinkedBlockingQueue<>();
     private final BlockingQueue<Slot> decodedSlots = new LinkedBlockingQueue<>();
     private final BlockingQueue<Slot> replayedSlots = new LinkedBlockingQueue<>();
@@ -50,8 +46,6 @@ final class HistoryPipeline implements AutoCloseable {
     HistoryPipeline(ReplicaHistory history, Findings findings) {
         this.history = history;
         this.findings = findings;
-        queueBytes = history.hasCatalogModel() ? CATALOG_QUEUE_BYTES : QUEUE_BYTES;
-        freeBytes = new Semaphore(queueBytes);
         Stream.generate(Slot::new).limit(SLOT_COUNT).forEach(freeSlots::add);
         threads = List.of(
                 startThread("decode", this::decodeChunk),
@@ -61,16 +55,12 @@ final class HistoryPipeline implements AutoCloseable {
 
     /** Blocks while the queue is full. */
     void addChunk(HistoryChunk chunk) throws InterruptedException {
-        freeBytes.acquire(countPermits(chunk));
-        chunks.add(chunk);
-    }
-
-    private static int countPermits(HistoryChunk chunk) {
-        return Math.min(QUEUE_BYTES, chunk.getSerializedSize() + 100 * chunk.getEventsCount());
+        queuedChunkCount.incrementAndGet();
+        backlog.addChunk(chunk);
     }
 
     boolean hasQueuedChunks() {
-        return freeBytes.availablePermits() < queueBytes;
+        return queuedChunkCount.get() > 0;
     }
 
     long getLastProgressNanos() {
@@ -103,7 +93,7 @@ final class HistoryPipeline implements AutoCloseable {
 
     private void decodeChunk() throws InterruptedException {
         Slot slot = freeSlots.take();
-        slot.chunk = chunks.take();
+        slot.chunk = backlog.takeChunk();
         for (int index = 0; index < slot.chunk.getEventsCount(); index++) {
             if (index == slot.instances.size()) {
                 slot.instances.add(new DecodedInstance());
@@ -133,7 +123,7 @@ final class HistoryPipeline implements AutoCloseable {
 
     private void verifyChunk(Slot slot) {
         slot.instances.subList(0, slot.chunk.getEventsCount()).forEach(history::verifyEvent);
-        freeBytes.release(countPermits(slot.chunk));
+        queuedChunkCount.decrementAndGet();
         freeSlots.add(slot);
     }
 
@@ -145,5 +135,6 @@ final class HistoryPipeline implements AutoCloseable {
         for (Slot slot = replayedSlots.poll(); slot != null; slot = replayedSlots.poll()) {
             verifyChunk(slot);
         }
+        backlog.close();
     }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class OnlineChecker implements AutoCloseable {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration SUBSCRIBE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration MAX_REPLAY_TIME = Duration.ofHours(1);
     private static final Duration MIN_FINISH_TIMEOUT = Duration.ofMinutes(3);
 
     /** Covers commands with an unknown outcome that are still being decided when the load ends. */
@@ -107,12 +108,14 @@ public final class OnlineChecker implements AutoCloseable {
         List<HistoryFollower> liveFollowers =
                 liveReplicas.stream().map(this::getFollower).toList();
         liveFollowers.forEach(follower -> follower.requestState(latestMicros + FINAL_STATE_DELAY_MICROS));
+        BooleanSupplier isFinished = () -> liveFollowers.stream()
+                .allMatch(follower -> follower.history.isStateCompared()
+                        || follower.hasFailed()
+                        || follower.getNanosSinceProgress() > STALL_TIMEOUT.toNanos());
+        // The timeout starts once the model has worked off its backlog.
         var _ = waitUntil(
-                () -> liveFollowers.stream()
-                        .allMatch(follower -> follower.history.isStateCompared()
-                                || follower.hasFailed()
-                                || follower.getNanosSinceProgress() > STALL_TIMEOUT.toNanos()),
-                MIN_FINISH_TIMEOUT.plusNanos(run.workload().getDurationMicros() * 1000));
+                () -> isFinished.getAsBoolean() || checker.replay.getWatermarkMicros() >= latestMicros, MAX_REPLAY_TIME);
+        var _ = waitUntil(isFinished, MIN_FINISH_TIMEOUT.plusNanos(run.workload().getDurationMicros() * 1000));
         compareEvents(liveFollowers.stream()
                 .filter(follower -> follower.history.isStateCompared())
                 .toList());

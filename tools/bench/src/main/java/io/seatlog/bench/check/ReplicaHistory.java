@@ -69,10 +69,6 @@ final class ReplicaHistory {
         return contiguous && delivering;
     }
 
-    boolean hasCatalogModel() {
-        return replay.hasCatalogModel();
-    }
-
     boolean isStateCompared() {
         return stateCompared;
     }

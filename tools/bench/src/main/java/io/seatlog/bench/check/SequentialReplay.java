@@ -72,10 +72,6 @@ final class SequentialReplay {
         initialized = page.getLast();
     }
 
-    boolean hasCatalogModel() {
-        return platformModel != null;
-    }
-
     boolean isInitialized() {
         return initialized;
     }
