@@ -1,5 +1,6 @@
 package io.seatlog.cli;
 
+import com.google.common.net.HostAndPort;
 import io.seatlog.bench.Bench;
 import io.seatlog.bench.BenchListener;
 import io.seatlog.bench.BenchOptions;
@@ -34,6 +35,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -222,6 +224,13 @@ final class BenchCommand implements Callable<Integer> {
     private @Nullable Integer readerCount;
 
     @Option(
+            names = "--reader-addresses",
+            paramLabel = "HOST[:PORT]",
+            split = ",",
+            description = "With --config: like --readers, for running readers on any machines. Default HTTP port: 7050.")
+    private List<String> readerAddresses = new ArrayList<>();
+
+    @Option(
             names = "--read-rate",
             paramLabel = "R",
             description = "For platform: HTTP reads of section maps per second, at all readers together.")
@@ -328,7 +337,7 @@ final class BenchCommand implements Callable<Integer> {
 
     private BenchOptions createOptions(Scenario scenario) throws IOException {
         rejectCombination("--trace", "--workload", "--rate", "--duration", "--region");
-        requireOption("--config", "--histories", "--region");
+        requireOption("--config", "--histories", "--region", "--reader-addresses");
         requireOption("--start-at", "--region");
         requireOption("--region", "--start-at", "--fallbacks");
         rejectCombination("--region", "--scenario", "--faults", "--random-faults");
@@ -375,7 +384,7 @@ final class BenchCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(warmup, isPlatform ? PLATFORM_WARMUP : Duration.ZERO),
                 seed,
                 clients,
-                new ReaderSetup(Objects.requireNonNullElse(readerCount, readRate > 0 ? 1 : 0), readRate));
+                new ReaderSetup(Objects.requireNonNullElse(readerCount, readRate > 0 && readerAddresses.isEmpty() ? 1 : 0), readerAddresses.stream().map(HostAndPort::fromString).toList(), readRate));
     }
 
     private ClusterSource selectCluster(Scenario scenario) {

@@ -1,5 +1,6 @@
 package io.seatlog.bench;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.bench.check.CheckedRun;
@@ -129,8 +130,9 @@ final class BenchRun {
         if (options.readers().readerCount() > 0) {
             listener.onPhase("Waiting for the read replicas");
         }
-        for (ReplicaConfig reader :
-                cluster.getReaders().startReaders(options.readers().readerCount())) {
+        for (ReplicaConfig reader : Iterables.concat(
+                cluster.getReaders().startReaders(options.readers().readerCount()),
+                options.readers().listRemoteReaders())) {
             readers.add(new Connector(
                     reader,
                     ClusterCredentials.loadCredentials(config),
