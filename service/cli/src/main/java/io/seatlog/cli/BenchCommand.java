@@ -227,7 +227,8 @@ final class BenchCommand implements Callable<Integer> {
             names = "--reader-addresses",
             paramLabel = "HOST[:PORT]",
             split = ",",
-            description = "With --config: like --readers, for running readers on any machines. Default HTTP port: 7050.")
+            description =
+                    "With --config: like --readers, for running readers on any machines. Default HTTP port: 7050.")
     private List<String> readerAddresses = new ArrayList<>();
 
     @Option(
@@ -384,7 +385,10 @@ final class BenchCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(warmup, isPlatform ? PLATFORM_WARMUP : Duration.ZERO),
                 seed,
                 clients,
-                new ReaderSetup(Objects.requireNonNullElse(readerCount, readRate > 0 && readerAddresses.isEmpty() ? 1 : 0), readerAddresses.stream().map(HostAndPort::fromString).toList(), readRate));
+                new ReaderSetup(
+                        Objects.requireNonNullElse(readerCount, readRate > 0 && readerAddresses.isEmpty() ? 1 : 0),
+                        readerAddresses.stream().map(HostAndPort::fromString).toList(),
+                        readRate));
     }
 
     private ClusterSource selectCluster(Scenario scenario) {

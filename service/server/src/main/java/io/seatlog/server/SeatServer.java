@@ -170,7 +170,8 @@ public final class SeatServer implements AutoCloseable {
             var members = new MemberDirectory(config, replica::getEpoch);
             var membersService = new MembersService(config, name, replica, members, epochSupport);
             services.add(membersService.createService());
-            services.add(GrpcService.create(new TimingService(replica.getPhaseTimes()), Access.allowScopes(Scope.METRICS)));
+            services.add(
+                    GrpcService.create(new TimingService(replica.getPhaseTimes()), Access.allowScopes(Scope.METRICS)));
             List<Route> routes = new ArrayList<>(readSide.listRoutes());
             routes.add(membersService.createRoute());
             config.emulation()

@@ -58,7 +58,8 @@ final class PhaseTracker {
     private void recordCommands(int commandCount, long arrivalMicros, long[] ends) {
         long[] bounds = new long[PHASE_COUNT + 1];
         bounds[0] = arrivalMicros;
-        // A phase that was already over takes no time. One that was not over at the execution, as in an early one, ends there.
+        // A phase that was already over takes no time. One that was not over at the execution, as in an early one, ends
+        // there.
         long executionMicros = ends[Phase.EXECUTOR_QUEUE.ordinal()];
         for (int phase = 0; phase < PHASE_COUNT - 1; phase++) {
             long endMicros = phase < Phase.EXECUTION.ordinal() ? Math.min(ends[phase], executionMicros) : ends[phase];

@@ -114,8 +114,10 @@ public final class OnlineChecker implements AutoCloseable {
                         || follower.getNanosSinceProgress() > STALL_TIMEOUT.toNanos());
         // The timeout starts once the model has worked off its backlog.
         var _ = waitUntil(
-                () -> isFinished.getAsBoolean() || checker.replay.getWatermarkMicros() >= latestMicros, MAX_REPLAY_TIME);
-        var _ = waitUntil(isFinished, MIN_FINISH_TIMEOUT.plusNanos(run.workload().getDurationMicros() * 1000));
+                () -> isFinished.getAsBoolean() || checker.replay.getWatermarkMicros() >= latestMicros,
+                MAX_REPLAY_TIME);
+        var _ = waitUntil(
+                isFinished, MIN_FINISH_TIMEOUT.plusNanos(run.workload().getDurationMicros() * 1000));
         compareEvents(liveFollowers.stream()
                 .filter(follower -> follower.history.isStateCompared())
                 .toList());

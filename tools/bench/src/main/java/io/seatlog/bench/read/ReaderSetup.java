@@ -27,7 +27,9 @@ public record ReaderSetup(int readerCount, List<HostAndPort> addresses, double r
         if (!(readRate >= 0 && readRate <= MAX_READ_RATE)) {
             throw new IllegalArgumentException("--read-rate is " + readRate + "; expected 0 to " + MAX_READ_RATE);
         }
-        checkArgument(readRate == 0 || readerCount > 0 || !addresses.isEmpty(), "--readers is 0; expected at least 1 for --read-rate");
+        checkArgument(
+                readRate == 0 || readerCount > 0 || !addresses.isEmpty(),
+                "--readers is 0; expected at least 1 for --read-rate");
     }
 
     /** Their gRPC ports must have the default distance from the HTTP ports. */
