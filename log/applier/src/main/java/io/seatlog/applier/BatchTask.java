@@ -9,61 +9,145 @@ import io.seatlog.command.NewCommands;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Applies one batch at a time, in three steps. The first and the last use only the deduplication table, and the second
- * only the state machine. Each step must see the batches in order, but one step may run ahead of the next.
- */
+/** Applies one batch at a time, in {@link Step}s. One step may run ahead of the next by several batches. */
 final class BatchTask {
+    enum Step {
+        DECODE,
+        RESERVE,
+        PREPARE,
+        EXECUTE,
+        ENCODE,
+        STORE,
+        REPORT;
+
+        private static final Step[] VALUES = values();
+
+        boolean usesTable() {
+            return this == RESERVE || this == STORE;
+        }
+
+        boolean isCallerOnly() {
+            return this == EXECUTE || this == REPORT;
+        }
+
+        /** Whether it must see the batches in order. */
+        boolean isOrdered() {
+            return usesTable() || isCallerOnly();
+        }
+
+        Step getNext() {
+            return VALUES[(ordinal() + 1) % VALUES.length];
+        }
+    }
+
+    private record Input(int batchIndex, OrderedBatch batch, DeduplicationTable table, BatchObserver observer) {}
+
     private static final byte EXECUTED = (byte) Outcome.EXECUTED.ordinal();
     private static final byte EXPIRED = (byte) Outcome.REQUEST_EXPIRED.ordinal();
     private static final byte DUPLICATE = (byte) Outcome.DUPLICATE.ordinal();
     private static final byte CONFLICT = (byte) Outcome.REQUEST_ID_CONFLICT.ordinal();
     private static final byte IN_FUTURE = (byte) Outcome.REQUEST_ID_IN_FUTURE.ordinal();
 
+    Step nextStep = Step.DECODE;
+    boolean isClaimed;
+
     private final PendingCommands pendingCommands;
-    private final int batchIndex;
+    private final int taskIndex;
     private final BatchReader commands;
     private final long retryWindowMicros;
     private final LookupBatch lookups = new LookupBatch();
     private final BatchProcessor processor;
     private final NewCommands newCommands;
-    private int[] newIndexes = {};
+    private @Nullable Input input;
     private long timestampMicros;
-    private int[] commandIndexes = {};
-    private byte[] outcomes = {};
-    private boolean needsRequestHashes;
+    private int entryCount;
 
-    BatchTask(PendingCommands pendingCommands, int batchIndex, long retryWindowMicros, BatchProcessor processor) {
-        this.processor = processor;
+    /** Becomes part of the {@link #results}, unlike the following arrays. */
+    private int[] commandIndexes = {};
+
+    private long[] requestHashes = {};
+    private long[] fingerprints = {};
+    private byte[] outcomes = {};
+    private int[] newIndexes = {};
+    private @Nullable Results results;
+    private long resultSum;
+
+    BatchTask(PendingCommands pendingCommands, int taskIndex, long retryWindowMicros, BatchProcessor processor) {
         this.pendingCommands = pendingCommands;
-        this.batchIndex = batchIndex;
+        this.taskIndex = taskIndex;
         this.retryWindowMicros = retryWindowMicros;
-        commands = pendingCommands.getReader(batchIndex);
+        this.processor = processor;
+        commands = pendingCommands.getReader(taskIndex);
         newCommands = new NewCommands(commands);
     }
 
-    /** Decodes the batch, decides which commands are new, and reserves their request IDs. */
-    void reserveRequestIds(OrderedBatch batch, DeduplicationTable table) {
-        table.verifyFields();
+    void startBatch(int batchIndex, OrderedBatch batch, DeduplicationTable table, BatchObserver observer) {
+        input = new Input(batchIndex, batch, table, observer);
+    }
+
+    void runAllSteps() {
+        do {
+            runStep();
+            nextStep = nextStep.getNext();
+        } while (nextStep != Step.DECODE);
+    }
+
+    /** Runs {@link #nextStep}. */
+    void runStep() {
+        Input current = Objects.requireNonNull(input);
+        switch (nextStep) {
+            case DECODE -> decodeBatch(current.batch, current.table);
+            case RESERVE -> reserveRequestIds(current.table);
+            case PREPARE -> processor.prepareCommands(newCommands);
+            case EXECUTE -> processor.executeCommands(newCommands);
+            case ENCODE -> encodeResults();
+            case STORE -> {
+                storeResults();
+                current.observer.onStored(current.batchIndex, Objects.requireNonNull(results), requestHashes);
+            }
+            case REPORT -> {
+                current.observer.onApplied(current.batchIndex, Objects.requireNonNull(results), resultSum);
+                // The table may be replaced, and the heap need not hold both.
+                input = null;
+                results = null;
+            }
+        }
+    }
+
+    private void decodeBatch(OrderedBatch batch, DeduplicationTable table) {
         commands.load(batch.batch());
         timestampMicros = batch.timestampMicros();
-        needsRequestHashes = batch.needsRequestHashes();
+        entryCount = batch.countCommands();
         commandIndexes = batch.listCommandIndexes();
-        outcomes = new byte[commandIndexes.length];
-        if (newIndexes.length < commandIndexes.length) {
-            newIndexes = new int[2 * commandIndexes.length];
+        if (outcomes.length < entryCount) {
+            requestHashes = new long[2 * entryCount];
+            fingerprints = new long[2 * entryCount];
+            outcomes = new byte[2 * entryCount];
+            newIndexes = new int[2 * entryCount];
         }
-        int newCount = 0;
+        for (int entry = 0; entry < entryCount; entry++) {
+            int commandIndex = commandIndexes[entry];
+            requestHashes[entry] = table.hashRequestId(
+                    commands.getRequestIdHigh(commandIndex), commands.getRequestIdLow(commandIndex));
+            fingerprints[entry] = Hashes.computeStoredFingerprint(commands, commandIndex);
+        }
+    }
+
+    /** Decides which commands are new. */
+    private void reserveRequestIds(DeduplicationTable table) {
+        table.verifyFields();
         prefetchIndexSlots(table);
-        for (int entry = 0; entry < commandIndexes.length; entry++) {
+        int newCount = 0;
+        for (int entry = 0; entry < entryCount; entry++) {
             outcomes[entry] = reserveRequestId(entry);
             if (outcomes[entry] == EXECUTED) {
                 newIndexes[newCount++] = commandIndexes[entry];
             }
         }
         newCommands.selectCommands(newIndexes, newCount, timestampMicros);
-        processor.prepareCommands(newCommands);
     }
 
     /**
@@ -71,29 +155,32 @@ final class BatchTask {
      * {@link #outcomes} then says which.
      */
     private void prefetchIndexSlots(DeduplicationTable table) {
-        for (int entry = 0; entry < commandIndexes.length; entry++) {
-            int commandIndex = commandIndexes[entry];
-            long idHigh = commands.getRequestIdHigh(commandIndex);
-            boolean isExpired = getAgeMicros(idHigh) > retryWindowMicros || table.isExpiredByRewind(idHigh);
-            if (isExpired) {
-                table.recordExpiredId(idHigh);
+        long previousMillis = -1;
+        EntryIndex index = null;
+        byte outcome = EXECUTED;
+        for (int entry = 0; entry < entryCount; entry++) {
+            long idHigh = commands.getRequestIdHigh(commandIndexes[entry]);
+            if (Command.decodeRequestMillis(idHigh) != previousMillis) {
+                previousMillis = Command.decodeRequestMillis(idHigh);
+                outcome = judgeRequestTime(idHigh, table);
+                // Timestamps can decrease, so an ID that is in the future now may have executed.
+                boolean isEmpty = outcome == EXPIRED || (outcome == IN_FUTURE && !table.hasBucket(idHigh));
+                index = isEmpty ? null : table.getOrCreateBucket(idHigh).getOrCreateIndex(idHigh);
             }
-            outcomes[entry] = isExpired ? EXPIRED : IN_FUTURE;
-            // Timestamps can decrease, so an ID that is in the future now may have executed.
-            boolean isEmpty = isExpired || (isInFuture(idHigh) && !table.hasBucket(idHigh));
-            lookups.addLookup(
-                    isEmpty ? null : table.getOrCreateBucket(idHigh).getOrCreateIndex(idHigh),
-                    table.hashRequestId(idHigh, commands.getRequestIdLow(commandIndex)));
+            outcomes[entry] = outcome;
+            lookups.addLookup(index, requestHashes[entry]);
         }
         lookups.prefetchSlots();
     }
 
-    private long getAgeMicros(long idHigh) {
-        return OrderedBatch.computeAgeMicros(idHigh, timestampMicros);
-    }
-
-    private boolean isInFuture(long idHigh) {
-        return getAgeMicros(idHigh) < -FutureRequestId.MAX_LEAD_MICROS;
+    /** Returns the outcome of a request ID without an entry. */
+    private byte judgeRequestTime(long idHigh, DeduplicationTable table) {
+        long ageMicros = OrderedBatch.computeAgeMicros(idHigh, timestampMicros);
+        if (ageMicros > retryWindowMicros || table.isExpiredByRewind(idHigh)) {
+            table.recordExpiredId(idHigh);
+            return EXPIRED;
+        }
+        return ageMicros < -FutureRequestId.MAX_LEAD_MICROS ? IN_FUTURE : EXECUTED;
     }
 
     private byte reserveRequestId(int entry) {
@@ -105,12 +192,11 @@ final class BatchTask {
         if (segment.getAddress(position) != 0) {
             return DUPLICATE;
         }
-        if (isInFuture(commands.getRequestIdHigh(commandIndexes[entry]))) {
-            return IN_FUTURE;
+        if (outcomes[entry] == EXECUTED) {
+            segment.writeSlot(
+                    position, requestHashes[entry], PendingCommands.createAddress(taskIndex, commandIndexes[entry]));
         }
-        segment.writeSlot(
-                position, lookups.getHash(entry), PendingCommands.createAddress(batchIndex, commandIndexes[entry]));
-        return EXECUTED;
+        return outcomes[entry];
     }
 
     private int findSlot(int entry) {
@@ -122,32 +208,42 @@ final class BatchTask {
                 pendingCommands);
     }
 
-    void executeNewCommands() {
-        processor.executeCommands(newCommands);
+    private boolean hasOnlyNewCommands() {
+        return newCommands.getCount() == entryCount;
     }
 
-    /** Stores the new results in the table, and returns them together with the first results of the retries. */
-    AppliedBatch storeResults() {
+    private void encodeResults() {
         processor.encodeResults(newCommands);
+        if (hasOnlyNewCommands()) {
+            finishResults(
+                    SharedArrays.getExecutedOutcomes(entryCount),
+                    Arrays.copyOf(newCommands.getResultOffsets(), entryCount + 1),
+                    newCommands.getResultWriter());
+        }
+    }
+
+    private void storeResults() {
         int[] resultOffsets = newCommands.getResultOffsets();
-        for (int entry = 0, position = 0; entry < commandIndexes.length; entry++) {
+        byte[] resultData = newCommands.getResultWriter().getArray();
+        int newPosition = 0;
+        for (int entry = 0; entry < entryCount; entry++) {
             if (outcomes[entry] == EXECUTED) {
-                storeResult(entry, resultOffsets[position], resultOffsets[++position]);
+                int start = resultOffsets[newPosition++];
+                storeResult(entry, resultData, start, resultOffsets[newPosition] - start);
             }
         }
-        AppliedBatch applied = newCommands.getCount() == commandIndexes.length
-                ? finishBatch(Arrays.copyOf(resultOffsets, commandIndexes.length + 1), newCommands.getResultWriter())
-                : insertOtherResults(resultOffsets);
+        if (!hasOnlyNewCommands()) {
+            insertOtherResults(resultOffsets);
+        }
         lookups.clearLookups();
-        return applied;
     }
 
-    private AppliedBatch finishBatch(int[] offsets, ByteWriter data) {
-        var results = new Results(commandIndexes, outcomes, offsets, data.toByteArray());
+    private void finishResults(byte[] finalOutcomes, int[] offsets, ByteWriter data) {
+        results = new Results(entryCount, commandIndexes, finalOutcomes, offsets, data.toByteArray());
         data.writeLong(0); // The hash reads whole words.
-        long resultSum = 0;
-        for (int entry = 0; entry < commandIndexes.length; entry++) {
-            resultSum += Hashes.hashResult(
+        long sum = 0;
+        for (int entry = 0; entry < entryCount; entry++) {
+            sum += Hashes.hashResult(
                     commands.getRequestIdHigh(commandIndexes[entry]),
                     commands.getRequestIdLow(commandIndexes[entry]),
                     outcomes[entry],
@@ -155,10 +251,10 @@ final class BatchTask {
                     offsets[entry],
                     offsets[entry + 1]);
         }
-        return new AppliedBatch(results, resultSum, needsRequestHashes ? lookups.copyHashes() : new long[0]);
+        resultSum = sum;
     }
 
-    private void storeResult(int entry, int resultStart, int resultEnd) {
+    private void storeResult(int entry, byte[] resultData, int resultStart, int resultBytes) {
         int commandIndex = commandIndexes[entry];
         int foundPosition = lookups.getFoundPosition(entry);
         int position = foundPosition >= 0 ? foundPosition : findSlot(entry);
@@ -166,20 +262,20 @@ final class BatchTask {
         long address = segment.arena.appendEntry(
                 commands.getRequestIdHigh(commandIndex),
                 commands.getRequestIdLow(commandIndex),
-                Hashes.computeStoredFingerprint(commands, commandIndex),
-                newCommands.getResultWriter().getArray(),
+                fingerprints[entry],
+                resultData,
                 resultStart,
-                resultEnd - resultStart);
-        segment.setSlot(position, lookups.getHash(entry), address);
+                resultBytes);
+        segment.setSlot(position, requestHashes[entry], address);
     }
 
     /** Every first attempt is in this batch or an earlier one, so its result is in the table. */
-    private AppliedBatch insertOtherResults(int[] resultOffsets) {
+    private void insertOtherResults(int[] resultOffsets) {
         ByteWriter newResults = newCommands.getResultWriter();
         var allResults = new ByteWriter(newResults.getLength() + Long.BYTES);
-        int[] offsets = new int[commandIndexes.length + 1];
+        int[] offsets = new int[entryCount + 1];
         int newPosition = 0;
-        for (int entry = 0; entry < commandIndexes.length; entry++) {
+        for (int entry = 0; entry < entryCount; entry++) {
             if (outcomes[entry] == DUPLICATE) {
                 int position = findSlot(entry);
                 IndexSegment segment = lookups.getSegment(entry);
@@ -194,10 +290,10 @@ final class BatchTask {
                 new FutureRequestId(requestMillis, timestampMicros / 1000).encodeResult(allResults);
             } else if (outcomes[entry] == EXECUTED) {
                 int start = resultOffsets[newPosition++];
-                allResults.writeBytes(newResults.getArray(), start, resultOffsets[newPosition] - start);
+                allResults.writeShortBytes(newResults.getArray(), start, resultOffsets[newPosition] - start);
             }
             offsets[entry + 1] = allResults.getLength();
         }
-        return finishBatch(offsets, allResults);
+        finishResults(Arrays.copyOf(outcomes, entryCount), offsets, allResults);
     }
 }

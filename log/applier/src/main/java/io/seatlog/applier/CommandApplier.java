@@ -7,13 +7,9 @@ import io.seatlog.command.IncrementalStateMachine;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
 import java.util.AbstractList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -30,19 +26,22 @@ public final class CommandApplier {
     /** The part of {@link #estimateEntryBytes} that no snapshot has. */
     public static final int INDEX_BYTES_PER_ENTRY = EntryIndex.BYTES_PER_ENTRY;
 
+    /** The most tasks that an applier gives to its helpers at a time. */
+    public static final int MAX_HELPER_COUNT = BatchScheduler.MAX_HELPER_COUNT;
+
     /** Results up to this size survive a rewind, since dropping them also expires new request IDs with their times. */
     private static final long MAX_FUTURE_CHUNK_BYTES = 1 << 20;
 
-    // Waking another thread takes as long as applying a few hundred commands; see journal/applier-speed.md.
-    private static final int MIN_HANDOFF_BATCHES = 3;
+    // Waking another thread takes as long as applying a few hundred commands; see journal/executor-pipeline.md.
     private static final int MIN_HANDOFF_COMMANDS = 3_000;
-    private static final int MIN_HANDOFF_COMMANDS_PER_BATCH = 100;
+    private static final int MIN_BUSY_HANDOFF_COMMANDS = 200;
+    private static final int MIN_HANDOFF_COMMANDS_PER_BATCH = 50;
 
     private final StateMachine stateMachine;
     private final long retryWindowMicros;
     private final long hashSeed;
-    private final Executor tableExecutor;
-    private final List<BatchTask> tasks;
+    private final BatchTask firstTask;
+    private final BatchScheduler scheduler;
     private final ResultFinder finder;
     private DeduplicationTable table;
 
@@ -53,66 +52,50 @@ public final class CommandApplier {
     /**
      * @param hashSeed affects no outcome and no snapshot; a random value keeps clients from choosing request IDs that
      *     collide in the index
-     * @param tableExecutor decodes and deduplicates a backlog while the caller executes it. It must run one task at a time, in order, and affects no outcome.
+     * @param helpers decode, deduplicate and encode a backlog while the caller executes it. They affect no outcome.
      */
-    public CommandApplier(StateMachine stateMachine, long retryWindowMicros, long hashSeed, Executor tableExecutor) {
+    public CommandApplier(StateMachine stateMachine, long retryWindowMicros, long hashSeed, Executor helpers) {
         if (retryWindowMicros <= 0) {
             throw new IllegalArgumentException("retryWindowMicros must be positive, but is " + retryWindowMicros);
         }
         this.stateMachine = stateMachine;
         this.retryWindowMicros = retryWindowMicros;
         this.hashSeed = hashSeed;
-        this.tableExecutor = tableExecutor;
         var pendingCommands = new PendingCommands();
-        tasks = IntStream.range(0, PendingCommands.BATCH_COUNT)
+        List<BatchTask> tasks = IntStream.range(0, PendingCommands.BATCH_COUNT)
                 .mapToObj(index ->
                         new BatchTask(pendingCommands, index, retryWindowMicros, stateMachine.createBatchProcessor()))
                 .toList();
+        firstTask = tasks.getFirst();
+        scheduler = new BatchScheduler(tasks, helpers);
         finder = new ResultFinder(pendingCommands, retryWindowMicros);
         table = createEmptyTable();
     }
 
-    /** Applies the batches in order, and returns the results of each. Only the calling thread uses the state machine. */
-    public List<AppliedBatch> applyBatches(List<OrderedBatch> batches) {
-        return isWorthHandoff(batches)
-                ? applyInPipeline(batches)
-                : batches.stream().map(this::applyInSequence).toList();
-    }
-
-    private AppliedBatch applyInSequence(OrderedBatch batch) {
-        BatchTask task = getTask(0);
-        task.reserveRequestIds(batch, table);
-        task.executeNewCommands();
-        return task.storeResults();
-    }
-
-    private List<AppliedBatch> applyInPipeline(List<OrderedBatch> batches) {
-        var results = new AppliedBatch[batches.size()];
-        Queue<CompletableFuture<?>> steps = new ArrayDeque<>();
-        for (int index = 0; index < Math.min(batches.size(), tasks.size()); index++) {
-            int batchIndex = index;
-            steps.add(startStep(() -> getTask(batchIndex).reserveRequestIds(batches.get(batchIndex), table)));
+    /**
+     * Applies the batches in order. Only the calling thread uses the state of the state machine.
+     *
+     * @param isBusy whether the calling thread is near saturation, so that the helpers are worth their cost for a small backlog too
+     */
+    public void applyBatches(List<OrderedBatch> batches, boolean isBusy, BatchObserver observer) {
+        if (isWorthHandoff(batches, isBusy)) {
+            scheduler.applyBatches(batches, table, observer);
+            return;
         }
         for (int index = 0; index < batches.size(); index++) {
-            int batchIndex = index;
-            BatchTask task = getTask(index);
-            awaitStep(steps.remove());
-            task.executeNewCommands();
-            steps.add(startStep(() -> {
-                results[batchIndex] = task.storeResults();
-                if (batchIndex + tasks.size() < batches.size()) {
-                    task.reserveRequestIds(batches.get(batchIndex + tasks.size()), table);
-                }
-            }));
+            firstTask.startBatch(index, batches.get(index), table, observer);
+            firstTask.runAllSteps();
         }
-        steps.forEach(CommandApplier::awaitStep);
-        return List.of(results);
     }
 
     /** Applies one batch; see {@link OrderedBatch}. */
     public Results applyBatch(Batch batch, long timestampMicros, @Nullable BitSet selection) {
-        return applyInSequence(new OrderedBatch(batch, timestampMicros, selection))
-                .results();
+        List<Results> applied = new ArrayList<>(1);
+        applyBatches(
+                List.of(new OrderedBatch(batch, timestampMicros, selection)),
+                false,
+                (_, results, _) -> applied.add(results));
+        return applied.getFirst();
     }
 
     /**
@@ -123,39 +106,14 @@ public final class CommandApplier {
         return finder.findDuplicates(batch, table);
     }
 
-    private static boolean isWorthHandoff(List<OrderedBatch> batches) {
+    private static boolean isWorthHandoff(List<OrderedBatch> batches, boolean isBusy) {
         int commandCount = 0;
         for (OrderedBatch batch : batches) {
-            commandCount += batch.batch().commandCount();
+            commandCount += batch.countCommands();
         }
-        return batches.size() >= MIN_HANDOFF_BATCHES
-                && commandCount >= Math.max(MIN_HANDOFF_COMMANDS, batches.size() * MIN_HANDOFF_COMMANDS_PER_BATCH);
-    }
-
-    private BatchTask getTask(int batchIndex) {
-        // The threads work on consecutive batches. The stride keeps their objects out of each other's cache lines.
-        return tasks.get(3 * batchIndex % tasks.size());
-    }
-
-    private CompletableFuture<?> startStep(Runnable step) {
-        var future = new CompletableFuture<Boolean>();
-        tableExecutor.execute(() -> {
-            try {
-                step.run();
-                future.complete(true);
-            } catch (RuntimeException | Error cause) {
-                future.completeExceptionally(cause);
-            }
-        });
-        return future;
-    }
-
-    private static void awaitStep(CompletableFuture<?> step) {
-        try {
-            step.join();
-        } catch (CompletionException exception) {
-            throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
-        }
+        return batches.size() > 1
+                && commandCount >= (isBusy ? MIN_BUSY_HANDOFF_COMMANDS : MIN_HANDOFF_COMMANDS)
+                && commandCount >= batches.size() * MIN_HANDOFF_COMMANDS_PER_BATCH;
     }
 
     /** See {@link StateMachine#onWatermarkAdvanced}. */

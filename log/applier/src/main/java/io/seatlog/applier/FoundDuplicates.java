@@ -5,6 +5,6 @@ import io.seatlog.command.Results;
 /**
  * The answer of {@link CommandApplier#findDuplicates}.
  *
- * @param requestHashes for each selected command, found or not, the hash that {@link AppliedBatch} has for its request ID
+ * @param requestHashes for each selected command, found or not, the hash that {@link BatchObserver#onStored} gets for its request ID
  */
 public record FoundDuplicates(Results results, long[] requestHashes) {}

@@ -10,10 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timestampMicros Unix time of the commands; it can decrease from one batch to the next
  * @param selection the indexes of the commands to apply, or null for all
- * @param needsRequestHashes whether {@link AppliedBatch#requestHashes} is filled, which costs time
  */
 public record OrderedBatch(
-        Batch batch, long timestampMicros, @Nullable BitSet selection, boolean needsRequestHashes) {
+        Batch batch, long timestampMicros, @Nullable BitSet selection) {
     public OrderedBatch {
         if (selection != null && selection.length() > batch.commandCount()) {
             throw new IllegalArgumentException("selection has the index " + (selection.length() - 1)
@@ -21,19 +20,22 @@ public record OrderedBatch(
         }
     }
 
-    public OrderedBatch(Batch batch, long timestampMicros, @Nullable BitSet selection) {
-        this(batch, timestampMicros, selection, false);
-    }
-
     static long computeAgeMicros(long idHigh, long timestampMicros) {
         return timestampMicros - Command.decodeRequestMillis(idHigh) * 1000;
     }
 
+    int countCommands() {
+        return selection == null ? batch.commandCount() : selection.cardinality();
+    }
+
+    /** The array is valid up to {@link #countCommands}, and must not be modified. */
     int[] listCommandIndexes() {
-        int[] indexes = new int[selection == null ? batch.commandCount() : selection.cardinality()];
-        int index = -1;
-        for (int entry = 0; entry < indexes.length; entry++) {
-            index = selection == null ? entry : selection.nextSetBit(index + 1);
+        if (selection == null) {
+            return SharedArrays.getAllIndexes(batch.commandCount());
+        }
+        int[] indexes = new int[selection.cardinality()];
+        for (int entry = 0, index = -1; entry < indexes.length; entry++) {
+            index = selection.nextSetBit(index + 1);
             indexes[entry] = index;
         }
         return indexes;

@@ -20,7 +20,9 @@ final class ResultFinder {
         table.verifyFields();
         commands.load(batch.batch());
         int[] commandIndexes = batch.listCommandIndexes();
-        for (int commandIndex : commandIndexes) {
+        int count = batch.countCommands();
+        for (int lookup = 0; lookup < count; lookup++) {
+            int commandIndex = commandIndexes[lookup];
             long idHigh = commands.getRequestIdHigh(commandIndex);
             boolean isExpired = OrderedBatch.computeAgeMicros(idHigh, batch.timestampMicros()) > retryWindowMicros
                     || table.isExpiredByRewind(idHigh);
@@ -30,7 +32,7 @@ final class ResultFinder {
         }
         lookups.prefetchSlots();
         var duplicates = new ResultsBuilder();
-        for (int lookup = 0; lookup < commandIndexes.length; lookup++) {
+        for (int lookup = 0; lookup < count; lookup++) {
             if (!lookups.isEmpty(lookup)) {
                 addIfDuplicate(lookup, commandIndexes[lookup], duplicates);
             }

@@ -3,6 +3,7 @@ package io.seatlog.applier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -101,12 +102,12 @@ class CommandApplierPropertyTest {
     }
 
     @Property(tries = 20, seed = "2", shrinking = ShrinkingMode.OFF)
-    void matchesReferenceWithManyBatchesInFlightOnTwoThreads(@ForAll long seed) {
+    void matchesReferenceWithManyBatchesInFlightOnSeveralThreads(@ForAll long seed) {
         var random = new SplittableRandom(seed);
         var reference = new ReferenceApplier();
         List<Request> history = new ArrayList<>();
         var handoffCount = new AtomicInteger();
-        try (var thread = Executors.newSingleThreadExecutor()) {
+        try (var thread = Executors.newFixedThreadPool(CommandApplier.MAX_HELPER_COUNT)) {
             var applier = new CommandApplier(new SequenceStateMachine(), WINDOW_MICROS, seed, step -> {
                 handoffCount.incrementAndGet();
                 thread.execute(step);
@@ -124,10 +125,21 @@ class CommandApplierPropertyTest {
                             .mapToObj(index -> reference.applyRequest(index, batch.get(index), timestampMicros))
                             .toList());
                 }
-                assertThat(applier.applyBatches(batches).stream()
-                                .map(AppliedBatch::results)
-                                .map(Reply::listReplies))
-                        .isEqualTo(expected);
+                List<List<Reply>> stored = new ArrayList<>();
+                List<List<Reply>> applied = new ArrayList<>();
+                applier.applyBatches(batches, true, new BatchObserver() {
+                    @Override
+                    public void onStored(int batchIndex, Results results, long[] requestHashes) {
+                        stored.add(Reply.listReplies(results));
+                    }
+
+                    @Override
+                    public void onApplied(int batchIndex, Results results, long resultSum) {
+                        applied.add(Reply.listReplies(results));
+                    }
+                });
+                assertThat(stored).isEqualTo(expected);
+                assertThat(applied).isEqualTo(expected);
             }
         }
         assertThat(handoffCount).hasPositiveValue();

@@ -20,7 +20,12 @@ public final class Results {
      * {@code resultOffsets[i]} to {@code resultOffsets[i + 1]} in {@code data}.
      */
     public Results(int[] commandIndexes, byte[] outcomes, int[] resultOffsets, byte[] data) {
-        this(commandIndexes, outcomes, resultOffsets, data, 0, commandIndexes.length, 0);
+        this(commandIndexes.length, commandIndexes, outcomes, resultOffsets, data);
+    }
+
+    /** Uses only the first {@code count} entries, and never modifies the arrays, so several results can share one. */
+    public Results(int count, int[] commandIndexes, byte[] outcomes, int[] resultOffsets, byte[] data) {
+        this(commandIndexes, outcomes, resultOffsets, data, 0, count, 0);
     }
 
     private Results(

@@ -47,8 +47,8 @@ final class Machine implements Environment {
     }
 
     @Override
-    public Executor createDeduplicationExecutor() {
-        return DeduplicationThread.createExecutor();
+    public Executor createExecutorHelpers() {
+        return ExecutorHelpers.createExecutor();
     }
 
     @Override

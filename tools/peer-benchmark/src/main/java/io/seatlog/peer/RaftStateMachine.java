@@ -9,7 +9,6 @@ import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import io.seatlog.applier.AppliedBatch;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.applier.OrderedBatch;
 import io.seatlog.command.ByteReader;
@@ -122,16 +121,12 @@ final class RaftStateMachine extends StateMachineAdapter {
     }
 
     private void applyOrderedEntries() {
-        List<Results> allResults = applier.applyBatches(orderedBatches).stream()
-                .map(AppliedBatch::results)
-                .toList();
-        for (int index = 0; index < allResults.size(); index++) {
+        applier.applyBatches(orderedBatches, false, (index, results, _) -> {
             Entry entry = orderedEntries.get(index);
-            Results results = allResults.get(index);
             executedCount += results.getCount();
             listener.onExecuted(entry.origin(), orderedBatches.get(index).timestampMicros(), entry.batch(), results);
             onResults.accept(entry, results);
-        }
+        });
         orderedEntries.clear();
         orderedBatches.clear();
         progress = new Progress(watermarkMicros, executedCount);

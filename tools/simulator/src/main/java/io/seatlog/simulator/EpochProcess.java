@@ -162,7 +162,7 @@ final class EpochProcess implements Environment, History.Target {
     }
 
     @Override
-    public Executor createDeduplicationExecutor() {
+    public Executor createExecutorHelpers() {
         return Runnable::run;
     }
 

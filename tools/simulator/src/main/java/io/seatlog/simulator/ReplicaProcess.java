@@ -197,7 +197,7 @@ final class ReplicaProcess implements Environment, History.Target {
     }
 
     @Override
-    public Executor createDeduplicationExecutor() {
+    public Executor createExecutorHelpers() {
         return Runnable::run;
     }
 

@@ -2,7 +2,7 @@ package io.seatlog.core.execution;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.seatlog.applier.AppliedBatch;
+import io.seatlog.applier.BatchObserver;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.applier.OrderedBatch;
 import io.seatlog.command.Batch;
@@ -81,6 +81,7 @@ public final class Executor {
     private long sampledWatermark;
     private long sampledCommandCount;
     private boolean isRateHigh;
+    private boolean isBusy;
 
     /** False while the state belongs to an earlier epoch. The instance store then has a gap, so no instance arrives. */
     private boolean hasState;
@@ -90,20 +91,20 @@ public final class Executor {
         this(config, stateMachine, listener, output, Runnable::run);
     }
 
-    /** @param tableExecutor see {@link CommandApplier} */
+    /** @param helpers see {@link CommandApplier} */
     public Executor(
             CoreConfig config,
             StateMachine stateMachine,
             ExecutionListener listener,
             Consumer<ExecutorOutput> output,
-            java.util.concurrent.Executor tableExecutor) {
+            java.util.concurrent.Executor helpers) {
         this.config = config;
         this.stateMachine = stateMachine;
         this.listener = listener;
         hasState = config.membership().openingSeal() == null;
         this.output = output;
         ownResults = new OwnResults(config.retryWindowMicros(), output);
-        applier = new CommandApplier(stateMachine, config.retryWindowMicros(), config.identity(), tableExecutor);
+        applier = new CommandApplier(stateMachine, config.retryWindowMicros(), config.identity(), helpers);
         resultRecorder = new ResultRecorder(applier);
         resetGraph(null);
     }
@@ -111,6 +112,11 @@ public final class Executor {
     /** Up to {@code timestamp}, the inputs come from the data directory, and a table that cannot fit causes an exception. */
     public void setStoredThrough(long timestamp) {
         storedThrough = timestamp;
+    }
+
+    /** While this thread is near saturation, it executes nothing early, and uses its helpers for a small backlog too. */
+    public void setBusy(boolean newIsBusy) {
+        isBusy = newIsBusy;
     }
 
     /** Records {@code input}. Call {@link #executeReadyInstances} after one or more inputs. */
@@ -131,7 +137,7 @@ public final class Executor {
                 Node node = graph.commitInstance(committed.id(), committed.deps());
                 if (fence.decideInstance(committed.id(), true)) {
                     graph.advanceKnown(fence.getKnownThrough());
-                } else if (node != null && isOwn(node.id) && !isRateHigh) {
+                } else if (node != null && isOwn(node.id) && !isRateHigh && !isBusy) {
                     earlyCandidates.add(node);
                 }
             }
@@ -277,8 +283,7 @@ public final class Executor {
     /** A backlog can take seconds, during which the listener would otherwise see no watermark. */
     private void executeInstance(Node node) {
         orderCommands(node, null);
-        // Clients wait for an own instance, and the instances behind it would delay its results.
-        if (++instancesSinceWatermark >= MAX_INSTANCES_PER_WATERMARK || (isOwn(node.id) && !isRateHigh)) {
+        if (++instancesSinceWatermark >= MAX_INSTANCES_PER_WATERMARK) {
             advanceWatermark();
             if (executedCommandCount - reportedCommandCount >= MAX_UNREPORTED_COMMANDS) {
                 reportProgress();
@@ -355,36 +360,51 @@ public final class Executor {
             return;
         }
         executedCommands.put(node.id, executed);
-        orderedBatches.add(
-                new OrderedBatch(batch, node.timestamp, selection, joiner.isWatching() || queueJoiner.isWatching()));
+        orderedBatches.add(new OrderedBatch(batch, node.timestamp, selection));
         orderedIds.add(node.id);
     }
 
     private void applyOrderedBatches(long newWatermark) {
-        List<AppliedBatch> appliedBatches = applier.applyBatches(orderedBatches);
-        for (int index = 0; index < appliedBatches.size(); index++) {
-            InstanceId id = orderedIds.get(index);
-            Results results = appliedBatches.get(index).results();
-            accumulator.addResults(id.timestamp(), appliedBatches.get(index).resultSum());
-            executedCommandCount += results.getCount();
-            resultRecorder.addResults(config.getEpoch().number(), id, results);
-            Batch batch = orderedBatches.get(index).batch();
-            if (earlyBatchIndexes.get(index)) {
-                listener.onExecutedEarly(id.coordinator(), id.timestamp(), batch, results);
-            } else {
-                listener.onExecuted(id.coordinator(), id.timestamp(), batch, results);
+        applier.applyBatches(orderedBatches, isBusy, new BatchObserver() {
+            @Override
+            public void onStored(int batchIndex, Results results, long[] requestHashes) {
+                recordResults(orderedIds.get(batchIndex), results, requestHashes);
             }
-            if (isOwn(id)) {
-                ownResults.reportResults(id.timestamp(), batch, results, newWatermark);
-                joiner.onOwnResults(id.timestamp(), results);
+
+            @Override
+            public void onApplied(int batchIndex, Results results, long resultSum) {
+                accumulator.addResults(orderedIds.get(batchIndex).timestamp(), resultSum);
+                reportResults(batchIndex, results, newWatermark);
             }
-            joiner.matchRequests(appliedBatches.get(index));
-            queueJoiner.matchRequests(appliedBatches.get(index));
-        }
+        });
         joiner.reportMatches();
         queueJoiner.reportMatches();
         orderedBatches.clear();
         orderedIds.clear();
+    }
+
+    /** May run on a helper thread. */
+    private void recordResults(InstanceId id, Results results, long[] requestHashes) {
+        resultRecorder.addResults(config.getEpoch().number(), id, results);
+        if (isOwn(id)) {
+            joiner.onOwnResults(id.timestamp(), results);
+        }
+        joiner.matchRequests(results, requestHashes);
+        queueJoiner.matchRequests(results, requestHashes);
+    }
+
+    private void reportResults(int batchIndex, Results results, long newWatermark) {
+        InstanceId id = orderedIds.get(batchIndex);
+        Batch batch = orderedBatches.get(batchIndex).batch();
+        executedCommandCount += results.getCount();
+        if (earlyBatchIndexes.get(batchIndex)) {
+            listener.onExecutedEarly(id.coordinator(), id.timestamp(), batch, results);
+        } else {
+            listener.onExecuted(id.coordinator(), id.timestamp(), batch, results);
+        }
+        if (isOwn(id)) {
+            ownResults.reportResults(id.timestamp(), batch, results, newWatermark);
+        }
     }
 
     private void startEpoch(Seal seal, boolean continuesState) {

@@ -35,15 +35,15 @@ final class RequestHashQueue {
     }
 
     /**
-     * Returns the indexes in {@code searchedHashes} for which {@link #findSequences} may find an entry. Without a branch
+     * Returns the indexes below {@code searchedCount} for which {@link #findSequences} may find an entry. Without a branch
      * per hash, the cache misses overlap.
      */
-    int[] selectCandidates(long[] searchedHashes) {
-        if (candidates.length < searchedHashes.length) {
-            candidates = new int[2 * searchedHashes.length];
+    int[] selectCandidates(long[] searchedHashes, int searchedCount) {
+        if (candidates.length < searchedCount) {
+            candidates = new int[2 * searchedCount];
         }
         int occupiedCount = 0;
-        for (int index = 0; index < searchedHashes.length; index++) {
+        for (int index = 0; index < searchedCount; index++) {
             candidates[occupiedCount] = index;
             occupiedCount += getQueuedFlag(lastSequenceBySlot[getSlot(searchedHashes[index])]);
         }

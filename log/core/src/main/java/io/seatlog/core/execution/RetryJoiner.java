@@ -1,6 +1,5 @@
 package io.seatlog.core.execution;
 
-import io.seatlog.applier.AppliedBatch;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.applier.FoundDuplicates;
 import io.seatlog.applier.OrderedBatch;
@@ -79,11 +78,6 @@ final class RetryJoiner {
         }
     }
 
-    /** Whether {@link #matchRequests} needs the request hashes of the next batches. */
-    boolean isWatching() {
-        return !instancesBySequence.isEmpty();
-    }
-
     /** Stops watching the commands that the own instance at {@code timestamp} has applied. */
     void onOwnResults(long timestamp, Results results) {
         WatchedInstance instance = instancesByKey.get(timestamp);
@@ -92,14 +86,14 @@ final class RetryJoiner {
         }
     }
 
-    /** Records which watched commands may repeat a command that {@code batch} has executed. */
-    void matchRequests(AppliedBatch batch) {
-        if (!isWatching()) {
+    /** Records which watched commands may repeat an executed one; see {@link io.seatlog.applier.BatchObserver#onStored}. */
+    void matchRequests(Results results, long[] requestHashes) {
+        if (instancesBySequence.isEmpty()) {
             return;
         }
-        for (int entry : hashes.selectCandidates(batch.requestHashes())) {
-            if (batch.results().getOutcome(entry) == Outcome.EXECUTED) {
-                hashes.findSequences(batch.requestHashes()[entry], onMatch);
+        for (int entry : hashes.selectCandidates(requestHashes, results.getCount())) {
+            if (results.getOutcome(entry) == Outcome.EXECUTED) {
+                hashes.findSequences(requestHashes[entry], onMatch);
             }
         }
     }

@@ -11,7 +11,7 @@ public interface Environment {
     <T> StageQueue<T> scheduleStage(Stage<T> stage);
 
     /** See {@link io.seatlog.applier.CommandApplier}. */
-    Executor createDeduplicationExecutor();
+    Executor createExecutorHelpers();
 
     /** Returns a positive time that never decreases. */
     long readMonotonicMicros();

@@ -37,6 +37,7 @@ final class ExecutorStage implements Stage<QueuedInputs> {
     private final AtomicInteger pendingRestoreCount = new AtomicInteger();
     private final AtomicLong restoreBacklogBytes = new AtomicLong();
     private final MonitoredStage<QueuedInputs> queue;
+    private final UtilizationMeter utilization = new UtilizationMeter();
     private long captureStartedAt;
 
     /** @param maxRestoreBacklogBytes what may wait for a restore without counting towards {@code backlogBytes} */
@@ -92,6 +93,11 @@ final class ExecutorStage implements Stage<QueuedInputs> {
     }
 
     @Override
+    public void beginStep(List<QueuedInputs> items) {
+        utilization.startWork(environment.readMonotonicMicros());
+    }
+
+    @Override
     public long step(List<QueuedInputs> items) {
         long startedAt = environment.readMonotonicMicros();
         captureStartedAt = executor.isCapturing() ? captureStartedAt : startedAt;
@@ -103,7 +109,9 @@ final class ExecutorStage implements Stage<QueuedInputs> {
                 logRestore(environment.readMonotonicMicros() - startedAt);
             }
         }
+        executor.setBusy(utilization.isBusy());
         executor.executeReadyInstances();
+        utilization.endWork(environment.readMonotonicMicros());
         if (executor.canContinueCapture()) {
             continueCapture(startedAt);
         }

@@ -65,11 +65,7 @@ public final class Pipeline implements CommandLog {
         log = new LogStage(environment, store, snapshotPacer, backlogBytes, this::onOutputDurable);
         backupCapture = new BackupCapture(this::getStatus, () -> protocol.addAction(this::captureIfBackupDue));
         var coreExecutor = new Executor(
-                core.getConfig(),
-                stateMachine,
-                listener,
-                this::onExecutorOutput,
-                environment.createDeduplicationExecutor());
+                core.getConfig(), stateMachine, listener, this::onExecutorOutput, environment.createExecutorHelpers());
         coreExecutor.setStoredThrough(protocol.getStatus().metrics().getOrDefault(Metric.DECIDED_WATERMARK_MICROS, 0L));
         executor = new ExecutorStage(
                 environment, coreExecutor, backlogBytes, config.heap().maxStoreBytes());

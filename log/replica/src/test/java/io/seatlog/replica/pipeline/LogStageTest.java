@@ -106,7 +106,7 @@ class LogStageTest implements Environment, PositionMarker {
     }
 
     @Override
-    public Executor createDeduplicationExecutor() {
+    public Executor createExecutorHelpers() {
         throw new UnsupportedOperationException();
     }
 
