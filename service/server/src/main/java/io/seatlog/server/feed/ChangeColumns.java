@@ -1,6 +1,8 @@
 package io.seatlog.server.feed;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeBatchOrBuilder;
@@ -15,18 +17,32 @@ import io.seatlog.seats.SeatPayload;
 import io.seatlog.server.submission.ResultDecoder;
 import java.util.UUID;
 
-/** Builds one {@link ChangeBatch}. */
+/** Builds one {@link ChangeBatch}. A thread can use one instance at a time. */
 final class ChangeColumns {
     private static final int BYTES_PER_COMMAND = 40;
+    private static final ThreadLocal<CartColumns> CART_COLUMNS = ThreadLocal.withInitial(CartColumns::new);
 
     private final ChangeBatch.Builder columns = ChangeBatch.newBuilder();
     private final ByteWriter requestIds = new ByteWriter(256);
     private final SeatPayload payload = new SeatPayload();
     private final ResultDecoder result = new ResultDecoder();
-    private final CartColumns carts = new CartColumns();
+    private final CartColumns carts = CART_COLUMNS.get();
     private int messageBytes;
 
-    /** Includes the notices. */
+    ChangeColumns() {
+        carts.clearColumns();
+    }
+
+    /** Returns {@code batch} as a gRPC client receives it. Until then, its {@code cart_changes} are only bytes. */
+    static ChangeBatch decodeCartChanges(ChangeBatch batch) {
+        try {
+            return batch.getUnknownFields().isEmpty() ? batch : ChangeBatch.parseFrom(batch.toByteString());
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("cart_changes is malformed", exception);
+        }
+    }
+
+    /** Includes the notices. Requires {@link #decodeCartChanges}. */
     static int countChanges(ChangeBatchOrBuilder batch) {
         return batch.getOperationsCount()
                 + batch.getCatalogChangesCount()
@@ -90,10 +106,12 @@ final class ChangeColumns {
                 .build();
     }
 
-    /** Returns a batch without a cursor. */
+    /** Returns a batch without a cursor. See {@link #decodeCartChanges}. */
     ChangeBatch.Builder finishColumns() {
         if (carts.getChangeCount() > 0) {
-            columns.setCartChanges(carts.buildColumns());
+            columns.setUnknownFields(UnknownFieldSet.newBuilder()
+                    .mergeLengthDelimitedField(ChangeBatch.CART_CHANGES_FIELD_NUMBER, carts.encodeColumns())
+                    .build());
         }
         return columns.setRequestIds(ByteString.copyFrom(requestIds.getArray(), 0, requestIds.getLength()));
     }

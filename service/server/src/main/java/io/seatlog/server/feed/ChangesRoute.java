@@ -144,10 +144,11 @@ final class ChangesRoute {
         private boolean collectBatches() throws StatusException {
             long deadlineNanos = System.nanoTime() + MAX_SCAN_NANOS;
             while (true) {
-                ChangeBatch batch = queries.pollBatch(reader, Math.max(1, limit - changeCount));
-                if (batch == null) {
+                ChangeBatch encodedBatch = queries.pollBatch(reader, Math.max(1, limit - changeCount));
+                if (encodedBatch == null) {
                     return false;
                 }
+                ChangeBatch batch = ChangeColumns.decodeCartChanges(encodedBatch);
                 if (batch.getIsReplaying()) {
                     if (System.nanoTime() - deadlineNanos >= 0) {
                         return true;

@@ -237,7 +237,7 @@ public final class FeedBenchmark {
             FeedReader reader = openReader(filter);
             long changeCount = 0;
             for (var next = reader.pollBatch(Integer.MAX_VALUE); next != null; next = reader.pollBatch(Integer.MAX_VALUE)) {
-                changeCount += ChangeColumns.countChanges(next);
+                changeCount += ChangeColumns.countChanges(ChangeColumns.decodeCartChanges(next.build()));
             }
             long nanos = System.nanoTime() - startNanos;
             if (changeCount <= 100) {
