@@ -66,6 +66,13 @@ public final class CommandCodec {
         return ordinal >= 0 && ordinal < OPERATIONS.length ? OPERATIONS[ordinal] : null;
     }
 
+    /** Decodes only the ID of the cart, event or limit group. An import has none. */
+    public static long readSubjectId(Command command) {
+        ByteReader payload = command.readPayload();
+        payload.skipBytes(1);
+        return payload.readVarint();
+    }
+
     /** Replaces the content of {@code payload}. The keys come from {@link CatalogKeys}. */
     public static void writePayload(ByteWriter payload, CatalogCommand command) {
         payload.truncate(0);

@@ -215,8 +215,7 @@ class FeedHistoryTest {
                     .singleElement()
                     .matches(notice -> notice.path("cartId").asLong() == 9
                             && notice.at("/items/0/count").asInt() == 2);
-            try (var feed = new FeedSubscription(
-                    cluster.createClientOptions(), FeedQuery.startAtOldest())) {
+            try (var feed = new FeedSubscription(cluster.createClientOptions(), FeedQuery.startAtOldest())) {
                 List<CartChange> changes = new ArrayList<>();
                 while (changes.size() < 3) {
                     changes.addAll(feed.pollChanges(TIMEOUT).orElseThrow().listCartChanges());

@@ -25,9 +25,15 @@ public final class CatchUpBenchmark {
         for (int pass = 0; pass < 3; pass++) {
             benchmark.readChanges(cursor, "columns", Changes::getCommandCount);
             benchmark.readChanges(
-                    cursor, "objects", changes -> changes.listChanges().size() + changes.listCartChanges().size());
+                    cursor,
+                    "objects",
+                    changes -> changes.listChanges().size()
+                            + changes.listCartChanges().size());
             benchmark.readChanges(
-                    cursor, "messages", changes -> changes.listChanges().size() + changes.listCatalogChanges().size());
+                    cursor,
+                    "messages",
+                    changes -> changes.listChanges().size()
+                            + changes.listCatalogChanges().size());
         }
     }
 
@@ -61,7 +67,8 @@ public final class CatchUpBenchmark {
     }
 
     private void readChanges(String cursor, String form, ToIntFunction<Changes> countChanges) throws Exception {
-        try (var feed = new FeedSubscription(options, FeedQuery.startAfter(cursor).withoutFailedCommands())) {
+        try (var feed =
+                new FeedSubscription(options, FeedQuery.startAfter(cursor).withoutFailedCommands())) {
             long startNanos = System.nanoTime();
             long changeCount = 0;
             Changes changes;

@@ -1,11 +1,11 @@
 package io.seatlog.feed;
 
-import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.airlift.compress.v3.zstd.ZstdDecompressor;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The form of a {@link ChangeBlock} in files and between replicas: one {@linkplain Frames frame}. Its content is the
@@ -13,43 +13,47 @@ import java.util.Arrays;
  * with Zstandard if the lengths differ.
  */
 public final class BlockCodec {
-    private static final int COMPRESSION_LEVEL = 1;
-    private static final int MIN_COMPRESSED_BYTES = 64;
-
     private BlockCodec() {}
 
+    /** Does not compress, which would take several times as long. */
     public static byte[] encodeBlock(ChangeBlock block) {
+        return createFrame(block, null);
+    }
+
+    public static byte[] compressBlock(ChangeBlock block) {
+        return createFrame(block, new ColumnCompressor());
+    }
+
+    private static byte[] createFrame(ChangeBlock block, @Nullable ColumnCompressor compressor) {
         var output = new ByteWriter(block.countBytes() + 128);
-        writeContent(block, true, output);
+        writeContent(List.of(block), compressor, output);
         return Frames.createFrame(output);
     }
 
-    static void writeContent(ChangeBlock block, boolean isCompressed, ByteWriter output) {
-        output.writeVarint(block.afterMicros());
-        output.writeVarint(block.throughMicros() - block.afterMicros());
-        output.writeVarint(block.isEmpty() ? 0 : block.changeCount() + 1L);
-        for (int column = 0; column < ChangeBlock.COLUMN_COUNT && !block.isEmpty(); column++) {
-            byte[] bytes = block.columns()[column];
-            byte[] storedBytes = isCompressed && isCompressible(column) ? compressIfSmaller(bytes) : bytes;
-            output.writeVarint(bytes.length);
-            output.writeVarint(storedBytes.length);
-            output.writeBytes(storedBytes, 0, storedBytes.length);
+    /** Writes the adjacent {@code parts} as one block. */
+    static void writeContent(List<ChangeBlock> parts, @Nullable ColumnCompressor compressor, ByteWriter output) {
+        int changeCount = 0;
+        boolean isEmpty = true;
+        for (ChangeBlock part : parts) {
+            changeCount += part.changeCount();
+            isEmpty &= part.isEmpty();
         }
-    }
-
-    /** Keys would shrink by a byte per change, for a tenth of the feed's CPU time. */
-    private static boolean isCompressible(int column) {
-        return column != ChangeBlock.REQUEST_BITS && column != ChangeBlock.KEYS;
-    }
-
-    private static byte[] compressIfSmaller(byte[] bytes) {
-        if (bytes.length < MIN_COMPRESSED_BYTES) {
-            return bytes;
+        output.writeVarint(parts.getFirst().afterMicros());
+        output.writeVarint(parts.getLast().throughMicros() - parts.getFirst().afterMicros());
+        output.writeVarint(isEmpty ? 0 : changeCount + 1L);
+        for (int column = 0; column < ChangeBlock.COLUMN_COUNT && !isEmpty; column++) {
+            int length = 0;
+            for (ChangeBlock part : parts) {
+                length += part.columns()[column].length;
+            }
+            output.writeVarint(length);
+            if (compressor == null
+                    || !ColumnCompressor.isWorthCompressing(column, length, changeCount)
+                    || !compressor.writeIfSmaller(parts, column, output)) {
+                output.writeVarint(length);
+                ChangeBlock.concatenateColumn(parts, column, output);
+            }
         }
-        var compressor = ZstdCompressor.create(COMPRESSION_LEVEL);
-        byte[] target = new byte[compressor.maxCompressedLength(bytes.length)];
-        int length = compressor.compress(bytes, 0, bytes.length, target, 0, target.length);
-        return length < bytes.length ? Arrays.copyOf(target, length) : bytes;
     }
 
     /** Decodes the block at the position of {@code input}, which must have an array, and advances past it. */

@@ -2,6 +2,9 @@ package io.seatlog.feed;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.seatlog.command.ByteWriter;
+import java.util.List;
+
 /**
  * The changes with ranks in {@code (afterMicros, throughMicros]}, sorted by rank and then in execution order. Immutable.
  *
@@ -50,6 +53,12 @@ public record ChangeBlock(long afterMicros, long throughMicros, int changeCount,
 
     public static ChangeBlock createEmpty(long afterMicros, long throughMicros) {
         return new ChangeBlock(afterMicros, throughMicros, 0, EMPTY_COLUMNS);
+    }
+
+    static void concatenateColumn(List<ChangeBlock> blocks, int column, ByteWriter output) {
+        for (ChangeBlock block : blocks) {
+            output.writeBytes(block.columns[column], 0, block.columns[column].length);
+        }
     }
 
     public int countBytes() {

@@ -17,9 +17,12 @@ public interface ChangeSchema {
     /** Ranks depend on it, so it must never change for a command that a release has executed. */
     Kind classifyCommand(Command command, ByteReader result);
 
-    /** Returns false if the payload has all that the keys say. The disk then stores the change without keys. */
+    /**
+     * Returns true if the keys are the index terms of {@code command}. Otherwise its payload must have all that the keys say,
+     * and the disk stores it without them.
+     */
     boolean areKeysNeeded(Command command);
 
-    /** Reports the values, such as seats, by which the index finds the successful {@code change}. */
+    /** Reports the values, such as seats, by which the index finds the successful {@code change}, whose keys are not needed. */
     void listIndexTerms(Change change, LongConsumer terms);
 }

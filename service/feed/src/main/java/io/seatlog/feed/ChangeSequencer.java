@@ -9,6 +9,7 @@ import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Results;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -140,7 +141,7 @@ final class ChangeSequencer implements ExecutionListener {
         var state = new ByteWriter(Math.toIntExact(pendingBytes + 32));
         state.writeVarint(STATE_FORMAT_VERSION);
         state.writeVarint(emittedMicros);
-        pendingGroups.forEach(group -> BlockCodec.writeContent(group.changes(), false, state));
+        pendingGroups.forEach(group -> BlockCodec.writeContent(List.of(group.changes()), null, state));
         return state.toByteArray();
     }
 

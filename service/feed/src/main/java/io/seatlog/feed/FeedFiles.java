@@ -39,10 +39,10 @@ final class FeedFiles {
         return readBytes(channel, offset, Frames.HEADER_BYTES + length);
     }
 
-    static void writeBytes(FileChannel channel, long offset, byte[] bytes) throws IOException {
-        for (int start = 0; start < bytes.length; ) {
+    static void writeBytes(FileChannel channel, long offset, byte[] bytes, int byteCount) throws IOException {
+        for (int start = 0; start < byteCount; ) {
             start += channel.write(
-                    ByteBuffer.wrap(bytes, start, Math.min(bytes.length - start, MAX_TRANSFER_BYTES)), offset + start);
+                    ByteBuffer.wrap(bytes, start, Math.min(byteCount - start, MAX_TRANSFER_BYTES)), offset + start);
         }
     }
 
@@ -50,7 +50,7 @@ final class FeedFiles {
     static void replaceFile(Path file, byte[] bytes) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         try (var channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
-            writeBytes(channel, 0, bytes);
+            writeBytes(channel, 0, bytes, bytes.length);
             channel.force(false);
         }
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

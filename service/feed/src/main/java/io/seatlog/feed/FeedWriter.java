@@ -3,6 +3,8 @@ package io.seatlog.feed;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,12 +21,14 @@ final class FeedWriter {
     /** A range without commands is written once it is this long. */
     private static final long IDLE_BLOCK_MICROS = 2_000_000;
 
-    private static final int MAX_BLOCKS_PER_SYNC = 64;
+    /** A query decodes a whole block for each change that it finds. */
+    private static final int MIN_BLOCK_BYTES = ChangeBlock.TARGET_BYTES / 2;
+
+    private static final int MAX_BLOCKS_PER_SYNC = 128;
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
 
     private final FeedOptions options;
     private final RecentChanges recent;
-    private final BlockBuilder builder = new BlockBuilder();
     private final StepTimer timer = new StepTimer();
     private final AtomicLong requestedMicros = new AtomicLong();
     private final Thread thread =
@@ -132,30 +136,32 @@ final class FeedWriter {
     private void writeBlocks(SegmentAppender target, long headMicros) throws IOException {
         long cursorMicros = Math.max(writtenMicros, recent.getFloorMicros());
         for (int count = 0; count < MAX_BLOCKS_PER_SYNC && cursorMicros < headMicros; count++) {
-            ChangeBlock block = collectSuccessfulChanges(cursorMicros, headMicros);
-            if (block.throughMicros() == cursorMicros) {
+            List<ChangeBlock> parts = collectSuccessfulChanges(cursorMicros, headMicros);
+            if (parts.isEmpty()) {
                 break;
             }
-            target.appendBlock(block);
-            cursorMicros = block.throughMicros();
+            target.appendBlock(parts);
+            cursorMicros = parts.getLast().throughMicros();
         }
         target.syncBlocks();
         writtenMicros = cursorMicros;
         recent.setWrittenMicros(writtenMicros);
     }
 
-    /** The range is empty if the changes after {@code afterMicros} have been evicted. */
-    private ChangeBlock collectSuccessfulChanges(long afterMicros, long headMicros) {
-        long cursorMicros = afterMicros;
-        while (cursorMicros < headMicros && !builder.isFull()) {
+    /** Returns the parts of the next block, or none if the changes after {@code afterMicros} have been evicted. */
+    private List<ChangeBlock> collectSuccessfulChanges(long afterMicros, long headMicros) {
+        List<ChangeBlock> parts = new ArrayList<>();
+        int byteCount = 0;
+        for (long cursorMicros = afterMicros; cursorMicros < headMicros && byteCount < MIN_BLOCK_BYTES; ) {
             ChangeBlock block = recent.readBlock(cursorMicros);
             if (block == null) {
                 break;
             }
-            builder.addBlock(block.selectStoredPart());
+            parts.add(block.selectStoredPart());
+            byteCount += parts.getLast().countBytes();
             cursorMicros = block.throughMicros();
         }
-        return builder.buildBlock(afterMicros, cursorMicros);
+        return parts;
     }
 
     private void recordFailure(Exception exception) {

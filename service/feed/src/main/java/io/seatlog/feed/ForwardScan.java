@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a feed forwards, and skips the ranges on disk that have none of some terms. Not thread-safe. */
 public final class ForwardScan {
-    private static final long UNINDEXED_MICROS = 500_000;
+    private static final long UNINDEXED_MICROS = 100_000;
 
     private final ChangeFeed feed;
     private final long[] terms;

@@ -12,9 +12,16 @@ final class Frames {
     private Frames() {}
 
     static byte[] createFrame(ByteWriter content) {
-        var frame = ByteBuffer.allocate(HEADER_BYTES + content.getLength());
-        frame.putInt(0).putInt(content.getLength()).put(content.getArray(), 0, content.getLength());
-        return frame.putInt(0, computeChecksum(frame, 0, content.getLength())).array();
+        byte[] frame = new byte[HEADER_BYTES + content.getLength()];
+        System.arraycopy(content.getArray(), 0, frame, HEADER_BYTES, content.getLength());
+        writeHeader(frame, 0, content.getLength());
+        return frame;
+    }
+
+    /** Completes a frame whose content is already in {@code bytes}. */
+    static void writeHeader(byte[] bytes, int frameStart, int contentLength) {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(frameStart + Integer.BYTES, contentLength);
+        buffer.putInt(frameStart, computeChecksum(buffer, frameStart, contentLength));
     }
 
     /** Returns the content of the frame at the position of {@code input}, as a view of its array, and advances past it. */

@@ -72,7 +72,7 @@ final class GapFiller {
                         if (isStopping.getAsBoolean() || block.throughMicros() <= store.getFloorMicros()) {
                             throw new IOException("the range is no longer needed");
                         }
-                        appender.appendBlock(block);
+                        appender.appendBlock(List.of(block));
                         if (++blockCount % MAX_BLOCKS_PER_SYNC == 0) {
                             appender.syncBlocks();
                         }

@@ -1,9 +1,10 @@
 package io.seatlog.feed;
 
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.LongConsumer;
-import org.agrona.collections.IntArrayList;
+import java.util.List;
 import org.agrona.collections.LongArrayList;
 
 /** The index of a segment that is being written, in memory. Readers see only the committed blocks. */
@@ -12,46 +13,45 @@ final class IndexBuilder implements SegmentIndex {
     private static final int FILTER_SIZE = 4096;
     private static final int MAX_TERM_COUNT = 1_000_000;
 
-    private final ChangeSchema schema;
-    // These three have an element for the start of each page, and one for the end of the last.
+    private final TermCollector collector;
+    // These two have an element for the start of each page, and one for the end of the last.
     private final LongArrayList ranks = new LongArrayList();
     private final LongArrayList offsets = new LongArrayList();
-    private final IntArrayList termOffsets = new IntArrayList();
-    private final IntArrayList termHashes = new IntArrayList();
+    /** The last committed page can also have terms of other blocks, which only make it a false candidate. */
+    private final List<int[]> hashesByPage = new ArrayList<>();
+
     private PageTable committedTable;
-    private int committedTermCount;
+    private int termCount;
 
     IndexBuilder(ChangeSchema schema, long afterMicros, long firstOffset) {
-        this.schema = schema;
+        collector = new TermCollector(schema, afterMicros);
         addBoundary(afterMicros, firstOffset);
         committedTable = new PageTable(ranks.toLongArray(), offsets.toLongArray());
     }
 
-    synchronized void addBlock(ChangeBlock block, int storedBytes) {
+    /** @param parts of one block, as it is stored */
+    synchronized void addBlock(List<ChangeBlock> parts, int storedBytes) {
+        int[] hashes = collector.collectHashes(parts);
+        termCount += hashes.length;
         long endOffset = getEndOffset() + storedBytes;
-        int pageCount = ranks.size() - 1;
+        int pageCount = hashesByPage.size();
         if (pageCount == IndexFile.MAX_PAGE_COUNT
                 || (pageCount > 0 && getEndOffset() - offsets.getLong(pageCount - 1) < MIN_PAGE_BYTES)) {
             removeLastBoundary();
+            hashes = Ints.concat(hashesByPage.removeLast(), hashes);
         }
-        var reader = new BlockReader(block);
-        LongConsumer addTerm = term -> termHashes.addInt(IndexFile.hashTerm(term));
-        while (reader.moveToNext()) {
-            schema.listIndexTerms(reader, addTerm);
-        }
-        addBoundary(block.throughMicros(), endOffset);
+        hashesByPage.add(hashes);
+        addBoundary(parts.getLast().throughMicros(), endOffset);
     }
 
     private void addBoundary(long rankMicros, long offset) {
         ranks.addLong(rankMicros);
         offsets.addLong(offset);
-        termOffsets.addInt(termHashes.size());
     }
 
     private void removeLastBoundary() {
         ranks.removeAt(ranks.size() - 1);
         offsets.removeAt(offsets.size() - 1);
-        termOffsets.removeAt(termOffsets.size() - 1);
     }
 
     /** Includes uncommitted blocks. */
@@ -65,28 +65,26 @@ final class IndexBuilder implements SegmentIndex {
     }
 
     synchronized boolean isFull() {
-        return getEndOffset() >= (long) MIN_PAGE_BYTES * IndexFile.MAX_PAGE_COUNT
-                || termHashes.size() >= MAX_TERM_COUNT;
+        return getEndOffset() >= (long) MIN_PAGE_BYTES * IndexFile.MAX_PAGE_COUNT || termCount >= MAX_TERM_COUNT;
     }
 
     synchronized void commitBlocks() {
         committedTable = new PageTable(ranks.toLongArray(), offsets.toLongArray());
-        committedTermCount = termHashes.size();
     }
 
     synchronized void discardUncommittedBlocks() {
         while (ranks.size() > committedTable.getPageCount()) {
             removeLastBoundary();
         }
-        while (termHashes.size() > committedTermCount) {
-            termHashes.removeAt(termHashes.size() - 1);
+        while (hashesByPage.size() > committedTable.getPageCount()) {
+            termCount -= hashesByPage.removeLast().length;
         }
         addBoundary(committedTable.getThroughMicros(), committedTable.getEndOffset());
     }
 
     /** Requires that all blocks are committed. */
     synchronized byte[] encodeIndex() {
-        return IndexFile.encodeIndex(committedTable, termOffsets, termHashes);
+        return IndexFile.encodeIndex(committedTable, hashesByPage);
     }
 
     @Override
@@ -96,14 +94,15 @@ final class IndexBuilder implements SegmentIndex {
 
     @Override
     public synchronized BitSet findPages(long[] terms) {
-        int[] hashes =
-                Arrays.stream(terms).mapToInt(IndexFile::hashTerm).sorted().toArray();
+        int[] hashes = Arrays.stream(terms)
+                .mapToInt(term -> IndexFile.hashTerm(term, ranks.getLong(0)))
+                .sorted()
+                .toArray();
         boolean[] filter = new boolean[FILTER_SIZE];
         Arrays.stream(hashes).forEach(hash -> filter[hash & (FILTER_SIZE - 1)] = true);
         var pages = new BitSet();
         for (int page = 0; page < committedTable.getPageCount(); page++) {
-            for (int index = termOffsets.getInt(page), end = termOffsets.getInt(page + 1); index < end; index++) {
-                int hash = termHashes.getInt(index);
+            for (int hash : hashesByPage.get(page)) {
                 if (filter[hash & (FILTER_SIZE - 1)] && Arrays.binarySearch(hashes, hash) >= 0) {
                     pages.set(page);
                     break;

@@ -3,79 +3,106 @@ package io.seatlog.feed;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.BitSet;
-import org.agrona.collections.IntArrayList;
+import java.util.List;
 
 /**
  * The index of a complete segment. It can be rebuilt from the segment.
  *
- * <p>The first {@linkplain Frames frame} has the page table and the length of each bucket. One frame per bucket follows.
- * The high bits of a term's hash select the bucket, in which 3 bytes hold the other bits and the page.
+ * <p>The first {@linkplain Frames frame} has the page table and the end of each bucket. One frame per bucket follows. The high
+ * bits of a term's hash select the bucket. There, 3 bytes hold the page, in as few bits as the table needs, and the hash's low bits.
  */
 record IndexFile(Path file) implements SegmentIndex {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int BUCKET_BITS = 10;
-    private static final int FINGERPRINT_BITS = 14;
-    private static final int PAGE_BITS = 10;
-    private static final int POSTING_BYTES = 3;
     private static final int BUCKET_COUNT = 1 << BUCKET_BITS;
-    static final int MAX_PAGE_COUNT = 1 << PAGE_BITS;
+    private static final int POSTING_BYTES = 3;
+    private static final int POSTING_MASK = (1 << (Byte.SIZE * POSTING_BYTES)) - 1;
 
-    static int hashTerm(long term) {
-        long mixed = (term ^ (term >>> 32)) * 0x9E3779B97F4A7C15L;
-        return (int) (mixed >>> (Long.SIZE - BUCKET_BITS - FINGERPRINT_BITS));
+    static final int MAX_PAGE_COUNT = 1024;
+
+    /** @param salt the start of the segment, so that a term which collides with a hot one does so in one segment only */
+    static int hashTerm(long term, long salt) {
+        long mixed = (term + salt) * 0x9E3779B97F4A7C15L;
+        return (int) (((mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L) >>> Integer.SIZE);
     }
 
-    /** @param termOffsets the index in {@code termHashes} at which each page starts, and then their size */
-    static byte[] encodeIndex(PageTable table, IntArrayList termOffsets, IntArrayList termHashes) {
-        var buckets = new ByteWriter[BUCKET_COUNT];
+    private static int getBucket(int hash) {
+        return hash >>> (Integer.SIZE - BUCKET_BITS);
+    }
+
+    private static int countPageBits(PageTable table) {
+        return Integer.SIZE - Integer.numberOfLeadingZeros(table.getPageCount() - 1);
+    }
+
+    private static int createPosting(int hash, int page, int pageBits) {
+        return (hash << pageBits | page) & POSTING_MASK;
+    }
+
+    static byte[] encodeIndex(PageTable table, List<int[]> hashesByPage) {
+        int[] bucketEnds = computeBucketEnds(hashesByPage);
+        byte[] header = encodeHeader(table, bucketEnds);
+        byte[] output = Arrays.copyOf(header, header.length + bucketEnds[BUCKET_COUNT - 1]);
+        int[] starts = new int[BUCKET_COUNT];
+        Arrays.setAll(starts, bucket -> header.length + (bucket == 0 ? 0 : bucketEnds[bucket - 1]));
+        int[] positions =
+                Arrays.stream(starts).map(start -> start + Frames.HEADER_BYTES).toArray();
+        for (int page = 0; page < hashesByPage.size(); page++) {
+            writePostings(hashesByPage.get(page), page, countPageBits(table), output, positions);
+        }
         for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
-            buckets[bucket] = new ByteWriter(termHashes.size() / BUCKET_COUNT * (POSTING_BYTES + 1));
+            Frames.writeHeader(output, starts[bucket], positions[bucket] - starts[bucket] - Frames.HEADER_BYTES);
         }
-        // A hot term occurs many times in a page, and mostly follows itself in its bucket.
-        int[] lastPostings = new int[BUCKET_COUNT];
-        for (int page = 0; page < table.getPageCount(); page++) {
-            for (int index = termOffsets.getInt(page), end = termOffsets.getInt(page + 1); index < end; index++) {
-                int hash = termHashes.getInt(index);
-                int bucket = hash >>> FINGERPRINT_BITS;
-                int posting = getFingerprint(hash) << PAGE_BITS | page;
-                if (posting != lastPostings[bucket] || buckets[bucket].getLength() == 0) {
-                    buckets[bucket].writeUnsigned(posting, POSTING_BYTES);
-                    lastPostings[bucket] = posting;
-                }
-            }
-        }
-        var output = new ByteWriter(POSTING_BYTES * termHashes.size() + 32 * BUCKET_COUNT);
-        addFrame(output, encodeHeader(table, buckets));
-        for (ByteWriter bucket : buckets) {
-            addFrame(output, bucket);
-        }
-        return output.toByteArray();
+        return output;
     }
 
-    private static ByteWriter encodeHeader(PageTable table, ByteWriter[] buckets) {
-        var header = new ByteWriter(4096);
+    /** Returns offsets from the end of the first frame. */
+    private static int[] computeBucketEnds(List<int[]> hashesByPage) {
+        int[] ends = new int[BUCKET_COUNT];
+        for (int[] hashes : hashesByPage) {
+            countPostings(hashes, ends);
+        }
+        for (int bucket = 0, end = 0; bucket < BUCKET_COUNT; bucket++) {
+            end += Frames.HEADER_BYTES + POSTING_BYTES * ends[bucket];
+            ends[bucket] = end;
+        }
+        return ends;
+    }
+
+    private static void countPostings(int[] hashes, int[] countsByBucket) {
+        for (int hash : hashes) {
+            countsByBucket[getBucket(hash)]++;
+        }
+    }
+
+    private static void writePostings(int[] hashes, int page, int pageBits, byte[] output, int[] positionsByBucket) {
+        for (int hash : hashes) {
+            int position = positionsByBucket[getBucket(hash)];
+            positionsByBucket[getBucket(hash)] = position + POSTING_BYTES;
+            int posting = createPosting(hash, page, pageBits);
+            output[position] = (byte) (posting >>> 16);
+            output[position + 1] = (byte) (posting >>> 8);
+            output[position + 2] = (byte) posting;
+        }
+    }
+
+    private static byte[] encodeHeader(PageTable table, int[] bucketEnds) {
+        var header = new ByteWriter(8192);
         header.writeVarint(FORMAT_VERSION);
         header.writeVarint(table.ranks().length);
         for (int index = 0; index < table.ranks().length; index++) {
             header.writeVarint(table.ranks()[index]);
             header.writeVarint(table.offsets()[index]);
         }
-        for (ByteWriter bucket : buckets) {
-            header.writeVarint(bucket.getLength());
+        for (int end : bucketEnds) {
+            header.writeUnsigned(end, Integer.BYTES);
         }
-        return header;
-    }
-
-    private static void addFrame(ByteWriter output, ByteWriter content) {
-        byte[] frame = Frames.createFrame(content);
-        output.writeBytes(frame, 0, frame.length);
-    }
-
-    private static int getFingerprint(int hash) {
-        return hash & ((1 << FINGERPRINT_BITS) - 1);
+        return Frames.createFrame(header);
     }
 
     @Override
@@ -102,23 +129,23 @@ record IndexFile(Path file) implements SegmentIndex {
     @Override
     public BitSet findPages(long[] terms) throws IOException {
         try (var channel = FileChannel.open(file)) {
-            ByteReader header = Frames.readFrame(FeedFiles.readFrameBytes(channel, 0));
-            decodePageTable(header);
-            long[] bucketOffsets = new long[BUCKET_COUNT + 1];
-            bucketOffsets[0] = (long) header.getPosition() + header.getRemaining();
-            for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
-                bucketOffsets[bucket + 1] = bucketOffsets[bucket] + Frames.HEADER_BYTES + header.readVarint();
-            }
+            ByteBuffer headerBytes = FeedFiles.readFrameBytes(channel, 0);
+            ByteReader header = Frames.readFrame(headerBytes);
+            PageTable table = decodePageTable(header);
+            IntBuffer bucketEnds = headerBytes.position(header.getPosition()).asIntBuffer();
+            int pageBits = countPageBits(table);
             var pages = new BitSet();
             for (long term : terms) {
-                int hash = hashTerm(term);
-                int bucket = hash >>> FINGERPRINT_BITS;
+                int hash = hashTerm(term, table.ranks()[0]);
+                int bucket = getBucket(hash);
+                int start = bucket == 0 ? 0 : bucketEnds.get(bucket - 1);
                 ByteReader postings = Frames.readFrame(FeedFiles.readBytes(
-                        channel, bucketOffsets[bucket], (int) (bucketOffsets[bucket + 1] - bucketOffsets[bucket])));
+                        channel, (long) headerBytes.capacity() + start, bucketEnds.get(bucket) - start));
+                int firstPosting = createPosting(hash, 0, pageBits);
                 while (postings.getRemaining() > 0) {
-                    int posting = (int) postings.readUnsigned(POSTING_BYTES);
-                    if (posting >>> PAGE_BITS == getFingerprint(hash)) {
-                        pages.set(posting & (MAX_PAGE_COUNT - 1));
+                    int page = (int) postings.readUnsigned(POSTING_BYTES) ^ firstPosting;
+                    if (page < table.getPageCount()) {
+                        pages.set(page);
                     }
                 }
             }

@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -105,7 +106,7 @@ final class Segment {
                 if (block.afterMicros() != builder.getThroughMicros()) {
                     break;
                 }
-                builder.addBlock(block, bytes.capacity());
+                builder.addBlock(List.of(block), bytes.capacity());
             }
         } catch (DamagedFeedException _) {
             // A crash leaves an incomplete block. Any other missing range is a gap, which peers fill.

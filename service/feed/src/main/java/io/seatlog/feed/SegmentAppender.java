@@ -4,10 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.seatlog.command.ByteWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,44 +24,51 @@ final class SegmentAppender implements AutoCloseable {
     private record OpenSegment(Segment segment, FileChannel channel, IndexBuilder index, long firstThroughMicros) {}
 
     private final FeedStore store;
+    private final ColumnCompressor compressor = new ColumnCompressor();
+    private final ByteWriter frame = new ByteWriter(1024);
     private @Nullable OpenSegment current;
 
     SegmentAppender(FeedStore store) {
         this.store = store;
     }
 
-    void appendBlock(ChangeBlock block) throws IOException {
-        checkArgument(
-                block.afterMicros() < block.throughMicros(), "the block after %s has no range", block.afterMicros());
+    /** Writes the adjacent {@code parts} as one block. */
+    void appendBlock(List<ChangeBlock> parts) throws IOException {
+        long afterMicros = parts.getFirst().afterMicros();
+        long throughMicros = parts.getLast().throughMicros();
+        checkArgument(afterMicros < throughMicros, "the block after %s has no range", afterMicros);
         if (current != null
                 && (current.index.isFull()
-                        || current.index.getThroughMicros() != block.afterMicros()
-                        || block.throughMicros() - current.firstThroughMicros > MAX_SEGMENT_MICROS)) {
+                        || current.index.getThroughMicros() != afterMicros
+                        || throughMicros - current.firstThroughMicros > MAX_SEGMENT_MICROS)) {
             sealSegment();
         }
-        OpenSegment open = current != null ? current : createSegment(block);
+        OpenSegment open = current != null ? current : createSegment(afterMicros, throughMicros);
         current = open;
         try {
             store.checkFreeSpace();
-            byte[] bytes = BlockCodec.encodeBlock(block);
-            FeedFiles.writeBytes(open.channel, open.index.getEndOffset(), bytes);
-            open.index.addBlock(block, bytes.length);
+            frame.truncate(0);
+            frame.writeUnsigned(0, Frames.HEADER_BYTES);
+            BlockCodec.writeContent(parts, compressor, frame);
+            Frames.writeHeader(frame.getArray(), 0, frame.getLength() - Frames.HEADER_BYTES);
+            FeedFiles.writeBytes(open.channel, open.index.getEndOffset(), frame.getArray(), frame.getLength());
+            open.index.addBlock(parts, frame.getLength());
         } catch (IOException | RuntimeException exception) {
             open.index.discardUncommittedBlocks();
             throw exception;
         }
     }
 
-    private OpenSegment createSegment(ChangeBlock firstBlock) throws IOException {
+    private OpenSegment createSegment(long afterMicros, long firstThroughMicros) throws IOException {
         store.checkFreeSpace();
         Path file = store.allocateSegmentPath();
         var channel = FileChannel.open(file, CREATE_NEW, WRITE);
         try {
             byte[] header = Segment.encodeHeader(store.getOptions().clusterId());
-            FeedFiles.writeBytes(channel, 0, header);
+            FeedFiles.writeBytes(channel, 0, header, header.length);
             FeedFiles.syncParentDirectory(file);
-            var index = new IndexBuilder(store.getOptions().schemas().get(), firstBlock.afterMicros(), header.length);
-            return new OpenSegment(new Segment(file, index), channel, index, firstBlock.throughMicros());
+            var index = new IndexBuilder(store.getOptions().schemas().get(), afterMicros, header.length);
+            return new OpenSegment(new Segment(file, index), channel, index, firstThroughMicros);
         } catch (IOException exception) {
             channel.close();
             Files.deleteIfExists(file);

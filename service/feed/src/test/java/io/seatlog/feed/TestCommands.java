@@ -63,6 +63,6 @@ final class TestCommands implements ChangeSchema {
 
     @Override
     public void listIndexTerms(Change change, LongConsumer terms) {
-        IntStream.range(0, change.getKeyCount()).mapToLong(change::getKey).forEach(terms);
+        throw new AssertionError("the keys are the terms");
     }
 }

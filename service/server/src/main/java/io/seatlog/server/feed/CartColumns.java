@@ -93,7 +93,9 @@ final class CartColumns {
     private void addEffect() {
         addVarint(
                 OPERATIONS_FIELD_NUMBER,
-                cart.getOperation().ordinal() - CatalogOperation.HOLD.ordinal() + CartChangeColumns.Operation.HOLD_VALUE);
+                cart.getOperation().ordinal()
+                        - CatalogOperation.HOLD.ordinal()
+                        + CartChangeColumns.Operation.HOLD_VALUE);
         addFixed(CART_IDS_FIELD_NUMBER, cart.getCartId());
         addFixed(OWNERS_FIELD_NUMBER, cart.getOwner());
         addFixed(TIMES_MS_FIELD_NUMBER, cart.getTimeMs());

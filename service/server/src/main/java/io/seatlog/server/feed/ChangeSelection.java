@@ -4,6 +4,7 @@ import io.seatlog.api.ChangeFilter;
 import io.seatlog.api.ExpiryNotice;
 import io.seatlog.catalog.CartChangeReader;
 import io.seatlog.catalog.CatalogLimits;
+import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.Item;
 import io.seatlog.feed.Change;
@@ -78,6 +79,9 @@ final class ChangeSelection {
         }
         if (cart.decodeChange(change.readPayload(), change.readResult())) {
             return isCartSelected();
+        }
+        if (sortedSeats.length > 0 && CommandCodec.findOperation(change) != CatalogOperation.IMPORT_CARTS) {
+            return false;
         }
         CatalogRecord record = CatalogRecord.decodeChange(change);
         return sortedSeats.length == 0

@@ -1,9 +1,6 @@
 package io.seatlog.server.feed;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Range;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -24,18 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The gRPC service {@code FeedReplication}. */
 final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationImplBase {
-    private static final int MAX_CACHED_BYTES = 2 << 20;
-    private static final int OVERHEAD_BYTES_PER_BLOCK = 256;
-
     private final UUID clusterId;
     private final FeedQueries queries;
     private final FeedStreams streams;
-    /** The streams that follow the head all send the same blocks. */
-    private final Cache<Range<Long>, ByteString> encodedBlocks = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(MAX_CACHED_BYTES)
-            .<Range<Long>, ByteString>weigher((_, bytes) -> OVERHEAD_BYTES_PER_BLOCK + bytes.size())
-            .build();
 
     FeedReplicationService(UUID clusterId, FeedQueries queries, FeedStreams streams) {
         this.clusterId = clusterId;
@@ -110,24 +98,15 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
             if (block.throughMicros() == cursorMicros) {
                 return null;
             }
-            boolean isRecent = changes.hasFailedCommands() || cursorMicros >= queries.feed.getRecentFloorMicros();
+            // The replica's CPU time limits the streams that follow the head, and the network a copy of the history.
+            byte[] bytes = cursorMicros >= queries.feed.getRecentFloorMicros()
+                    ? BlockCodec.encodeBlock(block.selectStoredPart())
+                    : BlockCodec.compressBlock(block.selectStoredPart());
             cursorMicros = block.throughMicros();
             return FeedBlock.newBuilder()
-                    .setBlock(isRecent ? encodeRecentBlock(block) : encodeBlock(block))
+                    .setBlock(UnsafeByteOperations.unsafeWrap(bytes))
                     .setClusterMicros(queries.host.readClusterMicros())
                     .build();
-        }
-
-        private ByteString encodeRecentBlock(ChangeBlock block) {
-            return encodedBlocks
-                    .asMap()
-                    .computeIfAbsent(
-                            Range.openClosed(block.afterMicros(), block.throughMicros()),
-                            _ -> encodeBlock(block.selectStoredPart()));
-        }
-
-        private static ByteString encodeBlock(ChangeBlock block) {
-            return UnsafeByteOperations.unsafeWrap(BlockCodec.encodeBlock(block));
         }
     }
 }

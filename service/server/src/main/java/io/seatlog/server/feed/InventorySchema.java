@@ -56,12 +56,6 @@ public final class InventorySchema implements ChangeSchema {
 
     @Override
     public void listIndexTerms(Change change, LongConsumer terms) {
-        if (!CommandCodec.isCatalogCommand(change)) {
-            for (int index = 0; index < change.getKeyCount(); index++) {
-                terms.accept(change.getKey(index));
-            }
-            return;
-        }
         if (cart.decodeChange(change.readPayload(), change.readResult())) {
             cart.listEvents(event -> terms.accept(getEventTerm(event)));
             for (int index = 0; index < cart.getItemCount() + cart.getFreedItemCount(); index++) {

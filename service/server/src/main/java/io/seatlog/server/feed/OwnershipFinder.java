@@ -149,14 +149,11 @@ final class OwnershipFinder {
         if (!CommandCodec.isCatalogCommand(change)) {
             return null;
         }
-        if (CommandCodec.findOperation(change) != CatalogOperation.CREATE_EVENT && !selection.isSelected(change)) {
+        if (!isCreationOfEvent(change) && !selection.isSelected(change)) {
             return null;
         }
         CatalogRecord record = CatalogRecord.decodeChange(change);
         CatalogCommand command = record.command();
-        if (command instanceof CatalogCommand.CreateEvent create && create.eventId() != request.getEvent()) {
-            return null;
-        }
         Ownership.Builder ownership = describeRequest(
                 change,
                 ChangeJson.findOperationField(RequestMapper.toRequest(command)).getJsonName(),
@@ -172,6 +169,11 @@ final class OwnershipFinder {
         }
         return new SeatChange(
                 ownership, !(command instanceof CatalogCommand.Extend || command instanceof CatalogCommand.Scan));
+    }
+
+    private boolean isCreationOfEvent(Change change) {
+        return CommandCodec.findOperation(change) == CatalogOperation.CREATE_EVENT
+                && CommandCodec.readSubjectId(change) == request.getEvent();
     }
 
     private void addCart(

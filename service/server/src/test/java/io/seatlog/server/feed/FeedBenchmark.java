@@ -80,7 +80,8 @@ public final class FeedBenchmark {
                         "%s: %d ns of CPU and %d allocated bytes per command%n",
                         name,
                         (usage.cpuNanos() - startUsages.get(name).cpuNanos()) / (batchCount * HOLDS_PER_BATCH),
-                        (usage.allocatedBytes() - startUsages.get(name).allocatedBytes()) / (batchCount * HOLDS_PER_BATCH)));
+                        (usage.allocatedBytes() - startUsages.get(name).allocatedBytes())
+                                / (batchCount * HOLDS_PER_BATCH)));
         for (int pass = 0; pass < 2; pass++) {
             var read = new FutureTask<>(benchmark::readHistory);
             Thread.ofPlatform().name("consumer").start(read);
@@ -231,12 +232,15 @@ public final class FeedBenchmark {
         for (int index = 0; index < 1000; index++) {
             var filter = ChangeFilter.newBuilder().addSeats(random.nextInt(hasCarts ? 400 : SEAT_COUNT));
             if (hasCarts) {
-                filter.addEvents(index % 2 == 0 ? 1 : random.nextInt(1, EVENT_COUNT)).setSection(0);
+                filter.addEvents(index % 2 == 0 ? 1 : random.nextInt(1, EVENT_COUNT))
+                        .setSection(0);
             }
             long startNanos = System.nanoTime();
             FeedReader reader = openReader(filter);
             long changeCount = 0;
-            for (var next = reader.pollBatch(Integer.MAX_VALUE); next != null; next = reader.pollBatch(Integer.MAX_VALUE)) {
+            for (var next = reader.pollBatch(Integer.MAX_VALUE);
+                    next != null;
+                    next = reader.pollBatch(Integer.MAX_VALUE)) {
                 changeCount += ChangeColumns.countChanges(ChangeColumns.decodeCartChanges(next.build()));
             }
             long nanos = System.nanoTime() - startNanos;
@@ -247,7 +251,8 @@ public final class FeedBenchmark {
             }
         }
         printLatencies("history", latenciesMillis.build().toArray());
-        System.out.println("µs per change of longer histories: " + hotMicrosPerChange.build().summaryStatistics());
+        System.out.println("µs per change of longer histories: "
+                + hotMicrosPerChange.build().summaryStatistics());
     }
 
     private static void printLatencies(String description, double[] latenciesMillis) {

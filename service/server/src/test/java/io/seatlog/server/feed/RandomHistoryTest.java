@@ -19,6 +19,7 @@ import io.seatlog.catalog.CatalogView;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.state.Inventory;
+import io.seatlog.feed.BlockReader;
 import io.seatlog.feed.ChangeBlock;
 import io.seatlog.mapping.RequestMapper;
 import io.seatlog.mapping.ResponseMapper;
@@ -26,15 +27,10 @@ import io.seatlog.model.RandomCommands;
 import io.seatlog.seats.SeatOperation;
 import io.seatlog.seats.SeatState;
 import io.seatlog.seats.StoredSeat;
-import io.seatlog.feed.BlockReader;
-import io.seatlog.feed.ChangeBlock;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -266,7 +262,8 @@ class RandomHistoryTest {
                 CatalogRecord record = successesByRequestId.get(requestId);
                 if (record != null) {
                     expectedChanges.add(CatalogChange.newBuilder()
-                            .setRequest(RequestMapper.toRequest(record.command()).toBuilder().setRequestId(requestId))
+                            .setRequest(RequestMapper.toRequest(record.command()).toBuilder()
+                                    .setRequestId(requestId))
                             .setResponse(ResponseMapper.toResponse(record.result()))
                             .setTimestampMicros(reader.getTimestampMicros())
                             .build());
