@@ -32,5 +32,6 @@ function done(summary, latency)
   local errors = summary.errors
   local answered = summary.requests - errors.status
   local error_count = errors.status + errors.connect + errors.read + errors.write + errors.timeout
-  io.write(string.format("result %d %d %d %.2f\n", answered, answered / summary.duration * 1e6, error_count, latency:percentile(99) / 1000))
+  io.write(string.format("result %d %d %d %.2f %d\n", answered, answered / summary.duration * 1e6, error_count, latency:percentile(99) / 1000,
+    summary.bytes / math.max(1, summary.requests)))
 end
