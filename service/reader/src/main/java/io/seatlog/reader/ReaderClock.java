@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
+import io.seatlog.server.catalog.ReadRefusal;
 import io.seatlog.server.catalog.StateClock;
 import java.util.List;
 import java.util.Map;
@@ -99,12 +100,9 @@ final class ReaderClock implements StateClock {
         boolean wasDisputed = isDisputed;
         long micros = stateMicros;
         if (micros == 0 || wasDisputed) {
-            throw Status.UNAVAILABLE
-                    .withDescription(
-                            micros == 0
-                                    ? "the reader is loading its state"
-                                    : "the reader's changes differ from a voter's")
-                    .asException();
+            throw new ReadRefusal(
+                    Status.UNAVAILABLE,
+                    micros == 0 ? "the reader is loading its state" : "the reader's changes differ from a voter's");
         }
         return micros / 1000;
     }

@@ -1,6 +1,7 @@
 package io.seatlog.server;
 
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
@@ -9,15 +10,26 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.GZIPInputStream;
+import javax.net.ssl.SSLContext;
 
 /** An HTTP/1.1 client over one socket, because the JDK's client cannot pipeline. */
 final class HttpTestClient implements AutoCloseable {
     record Response(int status, Map<String, String> headers, String body) {}
 
-    private final Socket socket = new Socket();
+    private final Socket socket;
     private final BufferedReader input;
 
     HttpTestClient(int port) throws IOException {
+        this(port, new Socket());
+    }
+
+    HttpTestClient(int port, SSLContext context) throws IOException {
+        this(port, context.getSocketFactory().createSocket());
+    }
+
+    private HttpTestClient(int port, Socket socket) throws IOException {
+        this.socket = socket;
         socket.setReceiveBufferSize(65_536);
         socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
         input = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.ISO_8859_1));
@@ -58,6 +70,12 @@ final class HttpTestClient implements AutoCloseable {
                 remaining > 0;
                 remaining--) {
             body.append((char) input.read());
+        }
+        if (head.headers().containsKey("Content-Encoding")) {
+            byte[] compressed = body.toString().getBytes(StandardCharsets.ISO_8859_1);
+            try (var content = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+                body = new StringBuilder(new String(content.readAllBytes(), StandardCharsets.ISO_8859_1));
+            }
         }
         return new Response(head.status(), head.headers(), body.toString().strip());
     }

@@ -156,6 +156,31 @@ class NamedTokenTest {
     }
 
     @Test
+    void repeatedReadOfAMapNeedsTheScopeAndEndsWithTheRevocation() throws Exception {
+        String event = """
+                {"requestId": "%s", "eventId": 77, "state": "OPEN",
+                 "sections": [{"kind": "SEATED", "capacity": 4, "rowLength": 2}]}""".formatted(FrontEndFixture.createRequestId());
+        replica.sendRequest("POST", "/v1/events", TOKENS.get(Scope.ADMIN), event);
+        String token = tokenFile.addToken("fan", Set.of(Scope.READ));
+        waitForReadStatus(token, 200);
+
+        try (var allowed = new HttpTestClient(replica.self.httpPort(), replica.createSslContext());
+                var denied = new HttpTestClient(replica.self.httpPort(), replica.createSslContext())) {
+            String request = "GET /v1/events/77/sections/0 HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n\r\n";
+            for (int count = 0; count < 3; count++) {
+                assertThat(allowed.sendRequest(request.formatted(token)).status())
+                        .isEqualTo(200);
+                assertThat(denied.sendRequest(request.formatted(TOKENS.get(Scope.SELL)))
+                                .status())
+                        .isEqualTo(403);
+            }
+            tokenFile.revokeToken("fan");
+            waitForReadStatus(token, 401);
+            assertThat(allowed.sendRequest(request.formatted(token)).status()).isEqualTo(401);
+        }
+    }
+
+    @Test
     void grpcMethodsAdmitOnlyTheirScopes() {
         Map<MethodDescriptor<?, ?>, Set<Scope>> expectedScopes = Map.of(
                 SeatLogGrpc.getSubmitMethod(), Set.of(Scope.SELL, Scope.REFUND),

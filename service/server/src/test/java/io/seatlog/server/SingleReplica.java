@@ -13,6 +13,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
 
 /** A serving cluster of one replica in this JVM, with all routes and services. */
 final class SingleReplica implements AutoCloseable {
@@ -43,15 +44,19 @@ final class SingleReplica implements AutoCloseable {
     }
 
     /** Uses a new connection. */
+    SSLContext createSslContext() throws IOException {
+        return ((JdkSslContext) SslContextBuilder.forClient()
+                        .sslProvider(SslProvider.JDK)
+                        .trustManager(files.getAuthorityFile().toFile())
+                        .build())
+                .context();
+    }
+
     HttpResponse<String> sendRequest(String method, String path, String token, String body)
             throws IOException, InterruptedException {
         var builder = HttpClient.newBuilder();
         if (usesTls) {
-            builder.sslContext(((JdkSslContext) SslContextBuilder.forClient()
-                            .sslProvider(SslProvider.JDK)
-                            .trustManager(files.getAuthorityFile().toFile())
-                            .build())
-                    .context());
+            builder.sslContext(createSslContext());
         }
         try (var client = builder.version(HttpClient.Version.HTTP_1_1).build()) {
             return client.send(

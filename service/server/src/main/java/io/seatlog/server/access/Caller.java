@@ -46,14 +46,18 @@ public record Caller(String name, Set<Scope> scopes) {
         }
     }
 
-    /** @throws StatusException PERMISSION_DENIED */
-    public void requireAccess(Access access) throws StatusException {
+    public boolean hasAccess(Access access) {
         for (Scope scope : access.getScopes()) {
             if (hasScope(scope)) {
-                return;
+                return true;
             }
         }
-        if (!access.isPublic()) {
+        return access.isPublic();
+    }
+
+    /** @throws StatusException PERMISSION_DENIED */
+    public void requireAccess(Access access) throws StatusException {
+        if (!hasAccess(access)) {
             throw createDenial(access.getScopes());
         }
     }

@@ -29,10 +29,9 @@ public interface StateClock {
     default long checkStaleness(long asOfMillis, long maxStalenessMillis) throws StatusException {
         long stalenessMillis = Math.max(0, readCurrentMillis() - asOfMillis);
         if (stalenessMillis > maxStalenessMillis) {
-            throw Status.UNAVAILABLE
-                    .withDescription("the replica's state is " + stalenessMillis + " ms old; expected at most "
-                            + maxStalenessMillis)
-                    .asException();
+            throw new ReadRefusal(
+                    Status.UNAVAILABLE,
+                    "the replica's state is " + stalenessMillis + " ms old; expected at most " + maxStalenessMillis);
         }
         return stalenessMillis;
     }

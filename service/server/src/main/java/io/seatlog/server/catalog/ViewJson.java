@@ -3,7 +3,6 @@ package io.seatlog.server.catalog;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.seatlog.api.SectionInfo;
 import io.seatlog.api.SectionMapInfo;
 import io.seatlog.server.http.Response;
@@ -12,15 +11,16 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
  * The JSON of a stale read up to its age, which differs per response.
  *
+ * @param bytes may have more than {@code byteCount}
  * @param entityTag weak, since it does not cover the age
  */
-record ViewJson(ByteString prefix, String entityTag) {
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record ViewJson(byte[] bytes, int byteCount, String entityTag) {
     private static final int OBJECT_END_BYTES = "}\n".length();
     private static final VarHandle INT_VIEW =
             MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -36,15 +36,15 @@ record ViewJson(ByteString prefix, String entityTag) {
         if (message instanceof SectionMapInfo map
                 && map.getEventId() <= CatalogJson.MAX_SAFE_INTEGER
                 && map.getSummary().hasRowLength()) {
-            return new ViewJson(encodeEvenRows(map), "W/" + Response.computeEntityTag(map.toByteString()));
+            return encodeEvenRows(map);
         }
         byte[] json = CatalogJson.formatMessage(message);
         ByteString prefix = UnsafeByteOperations.unsafeWrap(json, 0, json.length - OBJECT_END_BYTES);
-        return new ViewJson(prefix, "W/" + Response.computeEntityTag(prefix));
+        return new ViewJson(json, prefix.size(), "W/" + Response.computeEntityTag(prefix));
     }
 
     /** Gives the same bytes as {@link CatalogJson}, without its reflection. Most reads of unpopular sections get here. */
-    private static ByteString encodeEvenRows(SectionMapInfo map) {
+    private static ViewJson encodeEvenRows(SectionMapInfo map) {
         SectionInfo summary = map.getSummary();
         byte[] start = ("{\"eventId\":" + map.getEventId() + ",\"summary\":{\"section\":" + summary.getSection()
                         + ",\"kind\":\"SEATED\",\"capacity\":" + summary.getCapacity() + ",\"rowLength\":"
@@ -60,17 +60,10 @@ record ViewJson(ByteString prefix, String entityTag) {
         }
         int quoteIndex = start.length + summary.getCapacity();
         json[quoteIndex] = '"';
-        return UnsafeByteOperations.unsafeWrap(json, 0, quoteIndex + 1);
+        return new ViewJson(json, quoteIndex + 1, "W/" + Response.computeEntityTag(map.toByteString()));
     }
 
-    Response createResponse(long asOfMillis, long stalenessMillis) {
-        String asOf = Long.toString(asOfMillis);
-        String staleness = Long.toString(stalenessMillis);
-        String suffix = ",\"asOfMs\":" + asOf + ",\"stalenessMs\":" + staleness + "}\n";
-        return new Response(
-                HttpResponseStatus.OK,
-                "application/json",
-                prefix.concat(UnsafeByteOperations.unsafeWrap(suffix.getBytes(StandardCharsets.ISO_8859_1))),
-                Map.of("etag", entityTag, "seatlog-as-of-ms", asOf, "seatlog-staleness-ms", staleness));
+    ByteString getPrefix() {
+        return UnsafeByteOperations.unsafeWrap(bytes, 0, byteCount);
     }
 }

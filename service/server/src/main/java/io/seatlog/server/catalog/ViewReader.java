@@ -1,8 +1,5 @@
 package io.seatlog.server.catalog;
 
-import com.google.common.base.Suppliers;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -15,6 +12,7 @@ import io.seatlog.api.SectionMapInfo;
 import io.seatlog.catalog.CatalogView;
 import io.seatlog.catalog.state.CatalogRestoringException;
 import io.seatlog.command.CorruptedStateException;
+import io.seatlog.server.catalog.ViewCache.Entry;
 import io.seatlog.server.connection.ReadTurn;
 import io.seatlog.server.submission.InvalidInputException;
 import java.util.List;
@@ -27,24 +25,16 @@ import java.util.function.Supplier;
  * one message and its JSON until it changes. Thread-safe, and called on event loops.
  */
 public final class ViewReader {
-    /** @param message has no age */
-    record Content<M extends Message>(M message, Supplier<ViewJson> json) {
-        Content(M message) {
-            this(message, Suppliers.memoize(() -> ViewJson.encodeMessage(message)));
+    record Answer<M extends Message>(ViewContent<M> content, long asOfMillis, long stalenessMillis) {
+        ViewBody encodeBody(boolean acceptsGzip) {
+            return content.encodeBody(asOfMillis, stalenessMillis, acceptsGzip);
         }
     }
 
-    record Answer<M extends Message>(Content<M> content, long asOfMillis, long stalenessMillis) {}
-
-    private record SectionKey(long eventId, int section) {}
-
     private record Reading<M>(M message, long validUntilMillis) {}
 
-    private record Entry<M extends Message>(
-            Content<M> content, long changeCount, long asOfMillis, long validUntilMillis, long reuseEndNanos) {}
-
     private interface Source<M> {
-        Reading<M> readView(long asOfMillis) throws StatusException;
+        Reading<M> readView(long eventId, int section, long asOfMillis) throws StatusException;
     }
 
     private static final int DEFAULT_PAGE_SIZE = 100;
@@ -54,8 +44,6 @@ public final class ViewReader {
     private static final int MAX_PAGE_ITEMS = 10_000;
 
     private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 64;
-    private static final int HEAP_BYTES_PER_ENTRY = 600;
-    private static final int HEAP_BYTES_PER_ENCODED_BYTE = 8;
 
     /** What changes all the time is shared for this multiple of the time that building it took. */
     private static final int REUSE_PER_BUILD_TIME = 20;
@@ -69,8 +57,10 @@ public final class ViewReader {
     private final long minReuseNanos;
     private final StateClock clock;
     private final LongSupplier readNanos;
-    private final Cache<Long, Entry<EventInfo>> events = createCache();
-    private final Cache<SectionKey, Entry<SectionMapInfo>> maps = createCache();
+    private final ViewCache<EventInfo> events = new ViewCache<>(MAX_CACHE_BYTES);
+    private final ViewCache<SectionMapInfo> maps = new ViewCache<>(MAX_CACHE_BYTES);
+    private final Source<EventInfo> eventSource = this::buildEvent;
+    private final Source<SectionMapInfo> mapSource = this::buildSectionMap;
 
     public ViewReader(CatalogView view, StateClock clock) {
         this(view, clock, System::nanoTime);
@@ -83,36 +73,40 @@ public final class ViewReader {
         minReuseNanos = TimeUnit.MILLISECONDS.toNanos(clock.getMinReuseMillis());
     }
 
-    private static <K, M extends Message> Cache<K, Entry<M>> createCache() {
-        return CacheBuilder.newBuilder()
-                .maximumWeight(MAX_CACHE_BYTES)
-                .<K, Entry<M>>weigher((_, entry) ->
-                        HEAP_BYTES_PER_ENTRY + HEAP_BYTES_PER_ENCODED_BYTE * entry.content.message.getSerializedSize())
-                .build();
+    Answer<EventInfo> readEvent(GetEventRequest request) throws InvalidInputException, StatusException {
+        return readEvent(request.getEventId(), selectBound(request.hasMaxStalenessMs(), request.getMaxStalenessMs()));
     }
 
-    Answer<EventInfo> readEvent(GetEventRequest request) throws InvalidInputException, StatusException {
-        long eventId = checkId("event_id", request.getEventId());
-        long maxStalenessMillis = selectBound(request.hasMaxStalenessMs(), request.getMaxStalenessMs());
-        return readShared(events, eventId, eventId, maxStalenessMillis, asOfMillis -> {
-            CatalogView.EventSummary event = callView(() -> view.findEvent(eventId, asOfMillis))
-                    .orElseThrow(() -> createNotFound("event " + eventId));
-            return new Reading<>(ViewMessages.convertEvent(event), event.validUntilMs());
-        });
+    Answer<EventInfo> readEvent(long eventId, long maxStalenessMillis) throws InvalidInputException, StatusException {
+        return readShared(events, eventSource, checkId("event_id", eventId), 0, maxStalenessMillis);
+    }
+
+    private Reading<EventInfo> buildEvent(long eventId, int unusedSection, long asOfMillis) throws StatusException {
+        CatalogView.EventSummary event = callView(() -> view.findEvent(eventId, asOfMillis))
+                .orElseThrow(() -> createNotFound("event " + eventId));
+        return new Reading<>(ViewMessages.convertEvent(event), event.validUntilMs());
     }
 
     Answer<SectionMapInfo> readSectionMap(GetSectionMapRequest request) throws InvalidInputException, StatusException {
-        long eventId = checkId("event_id", request.getEventId());
-        int section = request.getSection();
+        return readSectionMap(
+                request.getEventId(),
+                request.getSection(),
+                selectBound(request.hasMaxStalenessMs(), request.getMaxStalenessMs()));
+    }
+
+    Answer<SectionMapInfo> readSectionMap(long eventId, int section, long maxStalenessMillis)
+            throws InvalidInputException, StatusException {
+        checkId("event_id", eventId);
         if (section < 0) {
             throw new InvalidInputException("section", section, "0 or more");
         }
-        long maxStalenessMillis = selectBound(request.hasMaxStalenessMs(), request.getMaxStalenessMs());
-        return readShared(maps, new SectionKey(eventId, section), eventId, maxStalenessMillis, asOfMillis -> {
-            CatalogView.SectionMap map = callView(() -> view.findSectionMap(eventId, section, asOfMillis))
-                    .orElseThrow(() -> createNotFound("section " + section + " of event " + eventId));
-            return new Reading<>(ViewMessages.convertMap(eventId, section, map), map.validUntilMs());
-        });
+        return readShared(maps, mapSource, eventId, section, maxStalenessMillis);
+    }
+
+    private Reading<SectionMapInfo> buildSectionMap(long eventId, int section, long asOfMillis) throws StatusException {
+        CatalogView.SectionMap map = callView(() -> view.findSectionMap(eventId, section, asOfMillis))
+                .orElseThrow(() -> createNotFound("section " + section + " of event " + eventId));
+        return new Reading<>(ViewMessages.convertMap(eventId, section, map), map.validUntilMs());
     }
 
     Answer<CartPage> listCarts(ListCartsRequest request) throws InvalidInputException, StatusException {
@@ -126,6 +120,7 @@ public final class ViewReader {
         }
         long maxStalenessMillis = selectBound(request.hasMaxStalenessMs(), request.getMaxStalenessMs());
         long asOfMillis = startRead(maxStalenessMillis);
+        var _ = clock.checkStaleness(asOfMillis, maxStalenessMillis);
         List<CatalogView.CartSummary> carts =
                 callView(() -> view.listCarts(owner, request.getAfter(), limit + 1, asOfMillis));
         CartPage.Builder page = CartPage.newBuilder();
@@ -138,48 +133,53 @@ public final class ViewReader {
             itemCount += cart.items().size();
             page.addCarts(ViewMessages.convertCart(owner, cart));
         }
-        return createAnswer(new Content<>(page.build()), asOfMillis, maxStalenessMillis);
+        return createAnswer(new ViewContent<>(page.build()), asOfMillis, maxStalenessMillis);
     }
 
-    private <K, M extends Message> Answer<M> readShared(
-            Cache<K, Entry<M>> cache, K key, long eventId, long maxStalenessMillis, Source<M> source)
+    private <M extends Message> Answer<M> readShared(
+            ViewCache<M> cache, Source<M> source, long eventId, int section, long maxStalenessMillis)
             throws InvalidInputException, StatusException {
         // In this order, the content is at least as new as the time and the count that are stored with it.
         long asOfMillis = startRead(maxStalenessMillis);
-        Entry<M> entry = cache.getIfPresent(key);
+        Entry<M> entry = cache.findEntry(eventId, section);
         long startNanos = readNanos.getAsLong();
-        if (entry != null && minReuseNanos > 0 && isReusable(entry, startNanos, maxStalenessMillis)) {
-            return createAnswer(entry.content, entry.asOfMillis, maxStalenessMillis);
-        }
-        long changeCount = callView(() -> view.getChangeCount(eventId));
-        if (entry != null && entry.changeCount == changeCount && asOfMillis < entry.validUntilMillis) {
-            if (minReuseNanos > 0) {
-                cache.put(
-                        key,
-                        new Entry<>(
-                                entry.content,
-                                changeCount,
-                                asOfMillis,
-                                entry.validUntilMillis,
-                                startNanos + minReuseNanos));
+        Answer<M> reused = null;
+        if (entry != null && startNanos - entry.reuseEndNanos() < 0) {
+            long stalenessMillis = Math.max(0, clock.readCurrentMillis() - entry.asOfMillis());
+            if (stalenessMillis < maxStalenessMillis) {
+                reused = new Answer<>(entry.content(), entry.asOfMillis(), stalenessMillis);
             }
-            return createAnswer(entry.content, asOfMillis, maxStalenessMillis);
         }
-        if (entry != null && isReusable(entry, startNanos, maxStalenessMillis)) {
-            return createAnswer(entry.content, entry.asOfMillis, maxStalenessMillis);
+        if (reused != null && minReuseNanos > 0) {
+            return reused;
         }
-        Reading<M> reading = source.readView(asOfMillis);
-        var content = new Content<>(reading.message);
+        var _ = clock.checkStaleness(asOfMillis, maxStalenessMillis);
+        long changeCount = callView(() -> view.getChangeCount(eventId));
+        if (entry != null && entry.changeCount() == changeCount && asOfMillis < entry.validUntilMillis()) {
+            if (minReuseNanos > 0) {
+                cache.putEntry(new Entry<>(
+                        eventId,
+                        section,
+                        entry.content(),
+                        changeCount,
+                        asOfMillis,
+                        entry.validUntilMillis(),
+                        startNanos + minReuseNanos));
+            }
+            return createAnswer(entry.content(), asOfMillis, maxStalenessMillis);
+        }
+        if (reused != null) {
+            return createAnswer(reused.content, reused.asOfMillis, maxStalenessMillis);
+        }
+        Reading<M> reading = source.readView(eventId, section, asOfMillis);
+        var content = new ViewContent<>(reading.message);
         long endNanos = readNanos.getAsLong();
         long reuseNanos =
                 Math.max(minReuseNanos, Math.min(REUSE_PER_BUILD_TIME * (endNanos - startNanos), MAX_REUSE_NANOS));
         long validUntilMillis = Math.min(reading.validUntilMillis, asOfMillis + MAX_ENTRY_AGE_MILLIS);
-        cache.put(key, new Entry<>(content, changeCount, asOfMillis, validUntilMillis, endNanos + reuseNanos));
+        cache.putEntry(new Entry<>(
+                eventId, section, content, changeCount, asOfMillis, validUntilMillis, endNanos + reuseNanos));
         return createAnswer(content, asOfMillis, maxStalenessMillis);
-    }
-
-    private boolean isReusable(Entry<?> entry, long nowNanos, long maxStalenessMillis) {
-        return nowNanos - entry.reuseEndNanos < 0 && clock.readCurrentMillis() - entry.asOfMillis < maxStalenessMillis;
     }
 
     private static <T> T callView(Supplier<T> read) throws StatusException {
@@ -196,19 +196,22 @@ public final class ViewReader {
             throw new InvalidInputException("max_staleness_ms", maxStalenessMillis, "0 or more");
         }
         if (!ReadTurn.getCurrentTurn().admitCall()) {
-            throw Status.RESOURCE_EXHAUSTED.withDescription("OVERLOADED").asException();
+            throw new ReadRefusal(Status.RESOURCE_EXHAUSTED, "OVERLOADED");
         }
-        long asOfMillis = clock.readStateMillis();
-        var _ = clock.checkStaleness(asOfMillis, maxStalenessMillis);
-        return asOfMillis;
+        return clock.readStateMillis();
+    }
+
+    /** Returns the staleness bound of a read without one. */
+    long getDefaultBound() {
+        return clock.getDefaultMaxStalenessMillis();
     }
 
     private long selectBound(boolean isGiven, long givenMillis) {
-        return isGiven ? givenMillis : clock.getDefaultMaxStalenessMillis();
+        return isGiven ? givenMillis : getDefaultBound();
     }
 
     /** Checks the age again, since the process may have been paused during the read. */
-    private <M extends Message> Answer<M> createAnswer(Content<M> content, long asOfMillis, long maxStalenessMillis)
+    private <M extends Message> Answer<M> createAnswer(ViewContent<M> content, long asOfMillis, long maxStalenessMillis)
             throws StatusException {
         return new Answer<>(content, asOfMillis, clock.checkStaleness(asOfMillis, maxStalenessMillis));
     }
@@ -221,8 +224,6 @@ public final class ViewReader {
     }
 
     private static StatusException createNotFound(String subject) {
-        return Status.NOT_FOUND
-                .withDescription("this replica has no " + subject)
-                .asException();
+        return new ReadRefusal(Status.NOT_FOUND, "this replica has no " + subject);
     }
 }

@@ -20,7 +20,7 @@ import java.util.function.LongConsumer;
 
 /** The HTTP routes of stale reads of events, section maps and an owner's carts. */
 public final class ViewRoutes {
-    private static final String MAX_STALENESS = "maxStalenessMs";
+    static final String MAX_STALENESS = "maxStalenessMs";
 
     private final ViewReader reader;
 
@@ -30,15 +30,22 @@ public final class ViewRoutes {
 
     public List<Route> listRoutes() {
         Access access = Access.allowScopes(Scope.READ);
+        var shortcut = new ViewShortcut(reader);
         return List.of(
                 Route.createGet(
-                        "/v1/events/{eventId}", List.of(MAX_STALENESS), CachePolicy.ONE_SECOND, access, this::getEvent),
+                                "/v1/events/{eventId}",
+                                List.of(MAX_STALENESS),
+                                CachePolicy.ONE_SECOND,
+                                access,
+                                this::getEvent)
+                        .withShortcut(shortcut),
                 Route.createGet(
-                        "/v1/events/{eventId}/sections/{section}",
-                        List.of(MAX_STALENESS),
-                        CachePolicy.ONE_SECOND,
-                        access,
-                        this::getSectionMap),
+                                "/v1/events/{eventId}/sections/{section}",
+                                List.of(MAX_STALENESS),
+                                CachePolicy.ONE_SECOND,
+                                access,
+                                this::getSectionMap)
+                        .withShortcut(shortcut),
                 Route.createGet(
                         "/v1/owners/{owner}/carts",
                         List.of("after", "limit", MAX_STALENESS),
@@ -51,7 +58,7 @@ public final class ViewRoutes {
         GetEventRequest.Builder read =
                 GetEventRequest.newBuilder().setEventId(parseLong("eventId", request.getPathParameter("eventId")));
         copyParameter(request, MAX_STALENESS, read::setMaxStalenessMs);
-        return convertAnswer(reader.readEvent(read.build()));
+        return convertAnswer(request, reader.readEvent(read.build()));
     }
 
     private CompletableFuture<Response> getSectionMap(Request request) throws InvalidInputException, StatusException {
@@ -59,7 +66,7 @@ public final class ViewRoutes {
                 .setEventId(parseLong("eventId", request.getPathParameter("eventId")))
                 .setSection(parseInteger("section", request.getPathParameter("section")));
         copyParameter(request, MAX_STALENESS, read::setMaxStalenessMs);
-        return convertAnswer(reader.readSectionMap(read.build()));
+        return convertAnswer(request, reader.readSectionMap(read.build()));
     }
 
     private CompletableFuture<Response> listCarts(Request request) throws InvalidInputException, StatusException {
@@ -71,7 +78,7 @@ public final class ViewRoutes {
         if (limit != null) {
             read.setLimit(parseInteger("limit", limit));
         }
-        return convertAnswer(reader.listCarts(read.build()));
+        return convertAnswer(request, reader.listCarts(read.build()));
     }
 
     private static void copyParameter(Request request, String name, LongConsumer setter) throws InvalidInputException {
@@ -81,8 +88,8 @@ public final class ViewRoutes {
         }
     }
 
-    private static CompletableFuture<Response> convertAnswer(ViewReader.Answer<?> answer) {
+    private static CompletableFuture<Response> convertAnswer(Request request, ViewReader.Answer<?> answer) {
         return CompletableFuture.completedFuture(
-                answer.content().json().get().createResponse(answer.asOfMillis(), answer.stalenessMillis()));
+                answer.encodeBody(request.acceptsGzip()).createResponse());
     }
 }

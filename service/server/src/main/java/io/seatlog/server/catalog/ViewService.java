@@ -31,7 +31,7 @@ public final class ViewService extends CatalogViewsGrpc.CatalogViewsImplBase {
     public void getEvent(GetEventRequest request, StreamObserver<EventInfo> observer) {
         answerCall(observer, () -> {
             ViewReader.Answer<EventInfo> answer = reader.readEvent(request);
-            return completedFuture(answer.content().message().toBuilder()
+            return completedFuture(answer.content().getMessage().toBuilder()
                     .setAsOfMs(answer.asOfMillis())
                     .setStalenessMs(answer.stalenessMillis())
                     .build());
@@ -42,7 +42,7 @@ public final class ViewService extends CatalogViewsGrpc.CatalogViewsImplBase {
     public void getSectionMap(GetSectionMapRequest request, StreamObserver<SectionMapInfo> observer) {
         answerCall(observer, () -> {
             ViewReader.Answer<SectionMapInfo> answer = reader.readSectionMap(request);
-            return completedFuture(answer.content().message().toBuilder()
+            return completedFuture(answer.content().getMessage().toBuilder()
                     .setAsOfMs(answer.asOfMillis())
                     .setStalenessMs(answer.stalenessMillis())
                     .build());
@@ -53,7 +53,7 @@ public final class ViewService extends CatalogViewsGrpc.CatalogViewsImplBase {
     public void listCarts(ListCartsRequest request, StreamObserver<CartPage> observer) {
         answerCall(observer, () -> {
             ViewReader.Answer<CartPage> answer = reader.listCarts(request);
-            return completedFuture(answer.content().message().toBuilder()
+            return completedFuture(answer.content().getMessage().toBuilder()
                     .setAsOfMs(answer.asOfMillis())
                     .setStalenessMs(answer.stalenessMillis())
                     .build());

@@ -101,6 +101,11 @@ public final class ClientSecurity implements AutoCloseable {
         return caller.isAnonymous() && isRead ? authenticateBasic(authorization) : caller;
     }
 
+    /** Returns the accepted tokens, which are another object after each change. */
+    public TokenTable getTokens() {
+        return tokens.getValue();
+    }
+
     /** Returns {@link Caller#ANONYMOUS} unless {@code authorization} has an accepted token. */
     public Caller authenticateBearer(@Nullable String authorization) {
         return tokens.getValue().findCaller(removeScheme(authorization, BEARER_PREFIX));

@@ -8,6 +8,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -18,6 +19,7 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.seatlog.server.access.Caller;
+import io.seatlog.server.access.TokenTable;
 import io.seatlog.server.connection.ClientConnection;
 import io.seatlog.server.connection.ClientSecurity;
 import io.seatlog.server.connection.TransferLimiter;
@@ -72,6 +74,15 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private final Router router;
     private final @Nullable ClientSecurity security;
     private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>(4);
+    private final RequestDecoder decoder = new RequestDecoder(this::takeShortcut);
+    private final IdleStateHandler idleTimer =
+            new IdleStateHandler(/* observeOutput= */ true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    private @Nullable ChannelHandlerContext shortcutOutput;
+    private @Nullable KnownHeaders knownHeaders;
+
+    /** As they were before the last authentication. */
+    private @Nullable TokenTable tokens;
+
     private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
     private Router.@Nullable Match request;
     private Caller caller = Caller.ANONYMOUS;
@@ -93,12 +104,51 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         if (security != null) {
             security.installTlsHandler(channel);
         }
+        var http = new HttpConnection(channel, router, security);
         channel.pipeline()
-                .addLast(
-                        new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
-                        new IdleStateHandler(/* observeOutput= */ true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
-                        new BoundedRequestDecoder(),
-                        new HttpConnection(channel, router, security));
+                .addLast(new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true), http.idleTimer, http.decoder, http);
+        // The request has just reset the timer, so the response can bypass it.
+        http.shortcutOutput = channel.pipeline().context(http.idleTimer);
+    }
+
+    private boolean takeShortcut(ByteBuf input) {
+        if (knownHeaders == null
+                || shortcutOutput == null
+                || !acceptingRequests
+                || !pendingResponses.isEmpty()
+                || !channel.isWritable()
+                || connection.isEvicted()) {
+            return false;
+        }
+        ByteBuf response = haveTokensChanged() ? null : knownHeaders.answerRequest(input, channel.alloc());
+        if (response == null) {
+            return false;
+        }
+        var _ = shortcutOutput.writeAndFlush(response, channel.voidPromise());
+        updateReading();
+        return true;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean haveTokensChanged() {
+        return security != null && security.getTokens() != tokens;
+    }
+
+    private void rememberHeaders(Router.Match match) {
+        String text = decoder.takeRequestText();
+        Shortcut shortcut = match.route().shortcut();
+        HttpRequest head = match.head();
+        if (text != null
+                && shortcut != null
+                && (knownHeaders == null || !knownHeaders.isDeclinedBy(shortcut))
+                && caller.hasAccess(match.route().access())
+                && !HttpUtil.is100ContinueExpected(head)) {
+            knownHeaders = KnownHeaders.parseRequest(
+                    text,
+                    head.headers().getAll(HttpHeaderNames.IF_NONE_MATCH).size(),
+                    Request.acceptsGzip(head),
+                    shortcut);
+        }
     }
 
     @Override
@@ -138,6 +188,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             return;
         }
         Router.Match match = router.matchRequest(head);
+        if (security != null && haveTokensChanged()) {
+            tokens = security.getTokens();
+            knownHeaders = null;
+        }
         caller = security == null ? Caller.UNRESTRICTED : security.authenticateRequest(head);
         if (!match.route().access().isPublic()) {
             if (caller.isAnonymous()) {
@@ -185,6 +239,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private void dispatchRequest(Router.Match match, byte[] bodyBytes) {
         HttpRequest head = match.head();
         acceptingRequests = HttpUtil.isKeepAlive(head);
+        rememberHeaders(match);
         PendingResponse pending = reserveResponse();
         pending.weight = head.method().equals(HttpMethod.POST) ? 1 : OTHER_REQUEST_WEIGHT;
         pendingWeight += pending.weight;

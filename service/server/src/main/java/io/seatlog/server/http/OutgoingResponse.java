@@ -39,7 +39,7 @@ record OutgoingResponse(byte[] head, ByteString body) {
         }
         head.append("\r\n" + ResponseMarker.NAME + ": " + ResponseMarker.VALUE + "\r\ncache-control: ")
                 .append(cachePolicy.getDirective());
-        if (cachePolicy != CachePolicy.NO_STORE) {
+        if (cachePolicy != CachePolicy.NO_STORE && !response.headers().containsKey("vary")) {
             // Some caches ignore the rule against sharing the response to an authorized request.
             head.append("\r\nvary: authorization");
         }

@@ -6,6 +6,7 @@ import io.seatlog.server.access.Access;
 import io.seatlog.server.submission.InvalidInputException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One method and path of the HTTP API, with everything that the {@link Router} enforces for it.
@@ -20,7 +21,8 @@ public record Route(
         CachePolicy cachePolicy,
         Access access,
         int maxBodyBytes,
-        Handler handler) {
+        Handler handler,
+        @Nullable Shortcut shortcut) {
     public static final int DEFAULT_MAX_BODY_BYTES = 16 * 1024;
 
     public interface Handler {
@@ -42,7 +44,14 @@ public record Route(
             Access access,
             Handler handler) {
         return new Route(
-                HttpMethod.GET, pathTemplate, queryParameters, cachePolicy, access, DEFAULT_MAX_BODY_BYTES, handler);
+                HttpMethod.GET,
+                pathTemplate,
+                queryParameters,
+                cachePolicy,
+                access,
+                DEFAULT_MAX_BODY_BYTES,
+                handler,
+                null);
     }
 
     /** The route has no query parameters, and its responses are not cached. */
@@ -54,10 +63,16 @@ public record Route(
                 CachePolicy.NO_STORE,
                 access,
                 DEFAULT_MAX_BODY_BYTES,
-                handler);
+                handler,
+                null);
     }
 
     public Route withMaxBodyBytes(int byteCount) {
-        return new Route(method, pathTemplate, queryParameters, cachePolicy, access, byteCount, handler);
+        return new Route(method, pathTemplate, queryParameters, cachePolicy, access, byteCount, handler, shortcut);
+    }
+
+    public Route withShortcut(Shortcut newShortcut) {
+        return new Route(
+                method, pathTemplate, queryParameters, cachePolicy, access, maxBodyBytes, handler, newShortcut);
     }
 }

@@ -145,7 +145,13 @@ public final class Router {
             caller.requireAccess(route.access());
             result = route.handler()
                     .handleRequest(new Request(
-                            match.pathParameters(), parseQuery(match), body, caller, responseStream, permitHolder));
+                            match.head(),
+                            match.pathParameters(),
+                            parseQuery(match),
+                            body,
+                            caller,
+                            responseStream,
+                            permitHolder));
         } catch (InvalidInputException | StatusException exception) {
             result = CompletableFuture.failedFuture(exception);
         }
@@ -205,14 +211,22 @@ public final class Router {
             return applyEntityTag(
                     head, response.withHeader(Response.ENTITY_TAG_HEADER, Response.computeEntityTag(response.body())));
         }
-        // A proxy that compresses the body makes the tag weak.
         boolean isUnchanged = head.headers().contains(HttpHeaderNames.IF_NONE_MATCH)
                 && head.headers().getAll(HttpHeaderNames.IF_NONE_MATCH).stream()
-                        .flatMap(LIST_SPLITTER::splitToStream)
-                        .anyMatch(tag -> tag.equals("*") || tag.equals(entityTag) || tag.equals("W/" + entityTag));
+                        .anyMatch(tags -> containsEntityTag(tags, entityTag));
         return isUnchanged
                 ? new Response(
                         HttpResponseStatus.NOT_MODIFIED, response.contentType(), response.body(), response.headers())
                 : response;
+    }
+
+    /** A proxy that compresses the body makes the tag weak. */
+    static boolean containsEntityTag(String ifNoneMatch, String entityTag) {
+        for (String tag : LIST_SPLITTER.split(ifNoneMatch)) {
+            if (tag.equals("*") || tag.equals(entityTag) || tag.equals("W/" + entityTag)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

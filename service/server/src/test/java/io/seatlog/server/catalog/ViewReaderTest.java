@@ -149,7 +149,7 @@ class ViewReaderTest implements StateClock {
                     capacity % 3,
                     new CatalogView.SectionMap(summary, states, 0));
 
-            assertThat(ViewJson.encodeMessage(map).prefix().toStringUtf8() + "}\n")
+            assertThat(ViewJson.encodeMessage(map).getPrefix().toStringUtf8() + "}\n")
                     .isEqualTo(new String(CatalogJson.formatMessage(map), StandardCharsets.UTF_8));
         }
     }
@@ -160,11 +160,11 @@ class ViewReaderTest implements StateClock {
         ListCartsRequest.Builder request =
                 ListCartsRequest.newBuilder().setOwner(42).setLimit(2);
 
-        CartPage first = reader.listCarts(request.build()).content().message();
+        CartPage first = reader.listCarts(request.build()).content().getMessage();
         CartPage second = reader.listCarts(
                         request.setAfter(first.getNextAfter()).build())
                 .content()
-                .message();
+                .getMessage();
 
         assertThat(first.getCartsList()).map(CartInfo::getCartId).containsExactly(10L, 11L);
         assertThat(second.getCartsList()).map(CartInfo::getCartId).containsExactly(12L, 13L);
@@ -188,6 +188,6 @@ class ViewReaderTest implements StateClock {
     }
 
     private String readLetters() throws Exception {
-        return CatalogJson.formatSeatLetters(readMap().content().message());
+        return CatalogJson.formatSeatLetters(readMap().content().getMessage());
     }
 }

@@ -122,7 +122,9 @@ final class FeedRecorder {
         long changeCount = 0;
         boolean hasNext = arrivals.advanceCursor();
         for (long nowMicros = START_MICROS + BATCH_MICROS; hasNext; nowMicros += BATCH_MICROS) {
-            for (; hasNext && START_MICROS + arrivals.getOffsetMicros() < nowMicros; hasNext = arrivals.advanceCursor()) {
+            for (;
+                    hasNext && START_MICROS + arrivals.getOffsetMicros() < nowMicros;
+                    hasNext = arrivals.advanceCursor()) {
                 long index = arrivals.getIndex();
                 CatalogCommand command = workload.createCommand(index, nowMicros / 1000);
                 CommandCodec.writePayload(payload, command);

@@ -5,11 +5,8 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.FeedBlock;
-import io.seatlog.api.readers.FeedDigests;
 import io.seatlog.api.FeedReplicationGrpc;
-import io.seatlog.api.readers.GetFeedDigestsRequest;
 import io.seatlog.api.ReadFeedBlocksRequest;
-import io.seatlog.api.readers.ReadersGrpc;
 import io.seatlog.api.ResponseMarker;
 import io.seatlog.api.backup.BackupChunk;
 import io.seatlog.api.backup.BackupsGrpc;
@@ -17,6 +14,9 @@ import io.seatlog.api.backup.DownloadRequest;
 import io.seatlog.api.members.EpochStatus;
 import io.seatlog.api.members.GetEpochRequest;
 import io.seatlog.api.members.MembersGrpc;
+import io.seatlog.api.readers.FeedDigests;
+import io.seatlog.api.readers.GetFeedDigestsRequest;
+import io.seatlog.api.readers.ReadersGrpc;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
 import io.seatlog.config.ReplicaConfig;
@@ -132,8 +132,9 @@ final class RecordedVoters {
             List<Long> bounds = request.getBoundsMicrosList();
             FeedDigests.Builder digests = FeedDigests.newBuilder();
             for (int end = 1; end < bounds.size(); end++) {
-                digests.addDigests(digestsByEndMicros.subMap(bounds.get(end - 1), false, bounds.get(end), true).values().stream()
-                        .reduce(0L, Long::sum));
+                digests.addDigests(
+                        digestsByEndMicros.subMap(bounds.get(end - 1), false, bounds.get(end), true).values().stream()
+                                .reduce(0L, Long::sum));
             }
             responses.onNext(digests.build());
             responses.onCompleted();

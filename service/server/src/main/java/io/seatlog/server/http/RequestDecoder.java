@@ -1,0 +1,72 @@
+package io.seatlog.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the requests that take no {@link Shortcut}. */
+final class RequestDecoder extends HttpRequestDecoder {
+    /** Netty limits only the bytes of a request's headers, although a header of four bytes takes several heap objects. */
+    private static final int MAX_HEADER_COUNT = 128;
+
+    private final Predicate<ByteBuf> takeShortcut;
+    private int headerCount;
+    private boolean isBetweenRequests = true;
+    private @Nullable String lastRequestText;
+
+    /** @param takeShortcut runs once the earlier requests are dispatched, and returns whether it has consumed a request */
+    RequestDecoder(Predicate<ByteBuf> takeShortcut) {
+        this.takeShortcut = takeShortcut;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) throws Exception {
+        if (isBetweenRequests && takeShortcut.test(input)) {
+            return;
+        }
+        int start = input.readerIndex();
+        super.decode(context, input, messages);
+        int byteCount = input.readerIndex() - start;
+        boolean isComplete = !messages.isEmpty() && messages.getLast() instanceof LastHttpContent;
+        boolean isWholeGet = isBetweenRequests
+                && isComplete
+                && messages.getFirst() instanceof HttpRequest head
+                && head.method().equals(HttpMethod.GET);
+        lastRequestText = isWholeGet && byteCount <= RepeatedRequest.MAX_BYTES
+                ? input.toString(start, byteCount, StandardCharsets.ISO_8859_1)
+                : null;
+        isBetweenRequests = isComplete || (isBetweenRequests && byteCount == 0);
+    }
+
+    /** Returns the request that was decoded last, once, if it is a short GET without a body that arrived in one piece. */
+    @Nullable
+    String takeRequestText() {
+        String text = lastRequestText;
+        lastRequestText = null;
+        return text;
+    }
+
+    @Override
+    protected HttpMessage createMessage(String[] initialLine) throws Exception {
+        headerCount = 0;
+        return super.createMessage(initialLine);
+    }
+
+    @Override
+    protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+        if (++headerCount > MAX_HEADER_COUNT) {
+            throw new TooLongHttpHeaderException("it has more than " + MAX_HEADER_COUNT + " headers");
+        }
+        return super.splitHeaderName(line, start, length);
+    }
+}
