@@ -58,6 +58,15 @@ public final class CatalogKeys {
         return key < 0 && key > FIRST_CART_KEY;
     }
 
+    public static boolean isOwnerKey(long key) {
+        return key <= FIRST_OWNER_KEY;
+    }
+
+    /** Returns the {@link #hashId} in the key of a cart or an owner. */
+    public static int getIdHash(long key) {
+        return (int) (FIRST_CART_KEY - key) & ((1 << ID_HASH_BITS) - 1);
+    }
+
     /** Replaces the content with the keys of {@code command}, and returns this list. */
     public CatalogKeys load(CatalogCommand command) {
         keyCount = 0;

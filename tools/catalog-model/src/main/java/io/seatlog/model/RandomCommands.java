@@ -45,13 +45,18 @@ public final class RandomCommands {
     public static final long CATALOG_SEATS = 1_500;
 
     private static final int LIVE_EVENT_COUNT = 4;
-    private static final int RECENT_COUNT = 12;
+    private static final long EVENTS_PER_STREAM = 3_000;
+ private static final int OWNERS_PER_STREAM = 25;
+ private static final int RECENT_COUNT = 12;
     private static final int MAX_HISTORY_SIZE = 200;
 
     private record KnownCart(long cartId, long owner, List<Long> events, long version, CartState state) {}
 
     private final RandomGenerator random;
-    private final int ownerCount;
+    private final int streamIndex;
+ private final int streamCount;
+ private final long eventOffset;
+ private final int ownerCount;
     private final long maxTtlMs;
     private final List<KnownCart> carts = new ArrayList<>();
     private final List<CatalogCommand> history = new ArrayList<>();
@@ -59,6 +64,14 @@ public final class RandomCommands {
     private long lastCartId;
 
     public RandomCommands(RandomGenerator random, long maxTtlMs) {
+        this(random, maxTtlMs, 0, 1);
+    }
+
+    /** One of several streams for a catalog of {@link #CATALOG_SEATS} each. It sometimes uses the events, carts and owners of the others. */
+    public RandomCommands(RandomGenerator random, long maxTtlMs, int streamIndex, int streamCount) {
+        this.streamIndex = streamIndex;
+        this.streamCount = streamCount;
+        eventOffset = streamIndex * EVENTS_PER_STREAM;
         this.random = random;
         this.maxTtlMs = maxTtlMs;
         ownerCount = random.nextInt(2, 30);
@@ -120,7 +133,7 @@ public final class RandomCommands {
     }
 
     private long drawOwner() {
-        return random.nextInt(ownerCount) + 1L;
+        return random.nextInt(ownerCount) + 1L + (long) streamIndex * OWNERS_PER_STREAM;
     }
 
     private long drawTtlMs() {
@@ -128,11 +141,12 @@ public final class RandomCommands {
     }
 
     private long drawNewCartId() {
-        return lastCartId > 0 && isDrawn(4) ? random.nextLong(lastCartId) + 1 : ++lastCartId;
+        return lastCartId > 0 && isDrawn(4) ? random.nextLong(lastCartId * streamCount) + 1 : lastCartId++ * streamCount + streamIndex + 1;
     }
 
     private long drawEventId() {
-        return isDrawn(3) ? random.nextLong(lastEventId + 1) + 1 : lastEventId - random.nextInt(LIVE_EVENT_COUNT);
+        long offset = streamCount > 1 && isDrawn(2) ? random.nextInt(streamCount) * EVENTS_PER_STREAM : eventOffset;
+ return offset + (isDrawn(3) ? random.nextLong(lastEventId + 1) + 1 : lastEventId - random.nextInt(LIVE_EVENT_COUNT));
     }
 
     private String drawChannel() {
@@ -151,7 +165,7 @@ public final class RandomCommands {
                 Section.createSeated(
                         random.ints(random.nextInt(2, 6), 3, 9).boxed().toList()));
         int capacity = sections.stream().mapToInt(Section::capacity).sum();
-        long eventId = ++lastEventId;
+        long eventId = eventOffset + ++lastEventId;
         long group = isDrawn(50) ? eventId / 3 + (isDrawn(5) ? 0 : 1) : 0;
         int ticketLimit =
                 group != 0 ? (int) (4 + group % 5) + (isDrawn(3) ? 1 : 0) : isDrawn(30) ? random.nextInt(1, 9) : 0;
@@ -174,7 +188,7 @@ public final class RandomCommands {
         long version = isDrawn(80) ? 0 : random.nextInt(1, 4);
         int percent = random.nextInt(100);
         if (percent < 25) {
-            long oldEventId = Math.max(1, lastEventId - LIVE_EVENT_COUNT - random.nextInt(3));
+            long oldEventId = eventOffset + Math.max(1, lastEventId - LIVE_EVENT_COUNT - random.nextInt(3));
             return new ArchiveEvent(isDrawn(8) ? eventId : oldEventId, version);
         }
         if (percent < 30) {
@@ -186,7 +200,7 @@ public final class RandomCommands {
         if (percent < 60) {
             return isDrawn(50)
                     ? new ReadEvent(eventId)
-                    : new RetireLimitGroup(random.nextLong(lastEventId / 3 + 2) + 1);
+                    : new RetireLimitGroup(eventOffset / 3 + random.nextLong(lastEventId / 3 + 2) + 1);
         }
         List<Item> items = drawItems(eventId, 95);
         return percent < 80
@@ -235,7 +249,7 @@ public final class RandomCommands {
                             : new Purchase(cartId, owner, events, optionalVersion);
         }
         return percent < 50
-                ? new Transfer(cartId, owner, events, version, owner % ownerCount + 1)
+                ? new Transfer(cartId, owner, events, version, streamCount > 1 ? owner + 1 : owner % ownerCount + 1)
                 : percent < 68
                         ? new Scan(cartId, owner, events, optionalVersion, events.get(random.nextInt(events.size())))
                         : new Refund(cartId, owner, events, optionalVersion);

@@ -222,9 +222,9 @@ class CatalogPropertyTest {
                         .addCommand(0, 0, keys.getArray(), keys.getCount(), payload)
                         .build());
         Set<Long> accessedKeys = new HashSet<>();
-        catalog.setAccessListener(accessedKeys::add);
+        catalog.setAccessListeners(_ -> accessedKeys::add);
         var output = new ByteWriter(64);
-        catalog.prefetchCommands(command, new int[] {0});
+        
         catalog.execute(command.moveTo(0), step.timestampMs() * 1000 + 999, output);
         assertThat(output.getLength())
                 .isLessThanOrEqualTo(

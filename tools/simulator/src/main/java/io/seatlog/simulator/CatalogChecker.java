@@ -1,5 +1,10 @@
 package io.seatlog.simulator;
 
+import io.seatlog.model.ShuffledLaneRunner;
+import io.seatlog.catalog.CatalogKeys;
+import java.util.function.LongConsumer;
+import java.util.Arrays;
+import java.lang.reflect.InvocationHandler;
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 
 import io.seatlog.catalog.CatalogCommand;
@@ -34,11 +39,13 @@ final class CatalogChecker {
     private final RandomCommands commands;
     private final CatalogBug bug;
     private final Coverage coverage;
-    private long latestMillis;
+    private final SplittableRandom laneRandom;
+ private long latestMillis;
 
     CatalogChecker(long seed, CatalogBug bug, Coverage coverage) {
         this.bug = bug;
         this.coverage = coverage;
+ laneRandom = new SplittableRandom(~seed);
         commands = new RandomCommands(new SplittableRandom(seed), MAX_TTL_MILLIS);
     }
 
@@ -91,33 +98,42 @@ final class CatalogChecker {
 
     /** Returns {@code inventory} behind the check of key access and the planted bug, with all its interfaces. */
     StateMachine wrapInventory(Inventory inventory) {
+        inventory.getCatalog().setLaneRunner(new ShuffledLaneRunner(laneRandom.split()));
+        inventory.getCatalog().setAccessListeners(CatalogChecker::createAccessCheck);
+        if (bug.equals(CatalogBug.NONE)) {
+            return inventory;
+        }
         return (StateMachine) Proxy.newProxyInstance(
-                Inventory.class.getClassLoader(), Inventory.class.getInterfaces(), (_, method, arguments) -> {
+                Inventory.class.getClassLoader(), Inventory.class.getInterfaces(), (proxy, method, arguments) -> {
                     if (method.getName().equals("execute") && CommandCodec.isCatalogCommand((Command) arguments[0])) {
-                        executeOnReplica(
+                        executeWithBug(
                                 inventory, (Command) arguments[0], (long) arguments[1], (ByteWriter) arguments[2]);
                         return null;
                     }
-                    return MistimedStateMachine.invokeMethod(inventory, method, arguments);
+                    // The default processor passes each command to the proxy.
+                    return method.getName().equals("createBatchProcessor")
+                            ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                            : MistimedStateMachine.invokeMethod(inventory, method, arguments);
                 });
     }
 
-    private void executeOnReplica(Inventory inventory, Command command, long timestampMicros, ByteWriter output) {
-        CatalogCommand decoded = CommandCodec.readPayload(command.readPayload());
-        inventory.getCatalog().setAccessListener(key -> {
-            if (IntStream.range(0, command.getKeyCount()).noneMatch(index -> command.getKey(index) == key)) {
-                throw new Violation(Property.KEY_ACCESS, "%s uses the state of key %d, which it lacks", decoded, key);
+    private static LongConsumer createAccessCheck(CatalogCommand command) {
+        CatalogKeys keys = new CatalogKeys().load(command);
+        return key -> {
+            if (Arrays.stream(keys.getArray(), 0, keys.getCount()).noneMatch(ownKey -> ownKey == key)) {
+                throw new Violation(Property.KEY_ACCESS, "%s uses the state of key %d, which it lacks", command, key);
             }
-        });
-        if (bug.equals(CatalogBug.NONE)) {
-            inventory.execute(command, timestampMicros, output);
-        } else {
-            long timestampMillis = timestampMicros / MILLISECOND;
-            ResultCodec.writeResult(
-                    output,
-                    bug.executeCommand(
-                            inventory.getCatalog(), decoded, timestampMillis, command.getStartMillis(timestampMillis)));
-        }
-        inventory.getCatalog().setAccessListener(null);
+        };
+    }
+
+    private void executeWithBug(Inventory inventory, Command command, long timestampMicros, ByteWriter output) {
+        CatalogCommand decoded = CommandCodec.readPayload(command.readPayload());
+        long timestampMillis = timestampMicros / MILLISECOND;
+        // The bug may execute another command, which must keep to the keys of this one.
+        inventory.getCatalog().setAccessListeners(_ -> createAccessCheck(decoded));
+        ResultCodec.writeResult(
+                output,
+                bug.executeCommand(
+                        inventory.getCatalog(), decoded, timestampMillis, command.getStartMillis(timestampMillis)));
     }
 }

@@ -76,16 +76,6 @@ final class Cart {
         return -1;
     }
 
-    /** Returns whether the cart is held, and has expired in one of its events. */
-    boolean hasReclaimedItem() {
-        for (int index = 0; index < itemCount && state == CartState.HELD; index++) {
-            if (PackedItem.hasFlag(items[index], PackedItem.RECLAIMED)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     void raiseVersion() {
         version = version == MAX_VERSION ? 1 : version + 1;
     }

@@ -9,12 +9,15 @@ final class CartCells {
 
     static final int RIGHT = 2;
 
-    private static final int CART_ID = 0;
+    /** The link that holds {@link Cart#isCredited}. It changes in one write, since other lanes may be reading the cart. */
+ private static final int CREDIT = 0;
+
+ private static final int CART_ID = 0;
     private static final int OWNER = 1;
     private static final int FIRST_ITEM = 2;
     /** The creation time, and below it the difference to {@link Cart#keepUntilMs}. */
     private static final int TIMES = 3;
-    /** The deadline, the item count, the credit flag and the state. */
+    /** The deadline, the item count and the state. */
     private static final int STATUS = 4;
     /** The version, and below it the slot of the first extension cell. */
     private static final int VERSION = 5;
@@ -34,16 +37,12 @@ final class CartCells {
         }
 
         void moveSlots(FreeSlots target) {
-            while (!cells.isEmpty()) {
-                target.cells.pushValue(cells.popValue());
-            }
-            while (!extensions.isEmpty()) {
-                target.extensions.pushValue(extensions.popValue());
-            }
-        }
-    }
+            cells.moveValues(target.cells, cells.getSize());
+ extensions.moveValues(target.extensions, extensions.getSize());
+}
+}
 
-    CartCells(int pageShift) {
+CartCells(int pageShift) {
         cells = new CellPool(VERSION + 1, pageShift);
         extensions = new CellPool(EXTENSION_ITEMS, pageShift);
     }
@@ -56,9 +55,13 @@ final class CartCells {
         return CellPool.CELL_BYTES * ((long) cells.getLastSlot() + extensions.getLastSlot());
     }
 
-    /** Returns the deadline of a held cart, and 0 for any other slot. */
-    long getDeadline(int slot) {
-        return cells.verifyCell(slot)[cells.getOffset(slot) + STATUS] >>> DEADLINE_SHIFT;
+    static int countExtensions(int itemCount) {
+        return (itemCount + EXTENSION_ITEMS - 2) / EXTENSION_ITEMS;
+    }
+
+    void reserveSlots(FreeSlots source, FreeSlots target, int cellCount, int extensionCount) {
+        cells.reserveCells(source.cells, target.cells, cellCount);
+        extensions.reserveCells(source.extensions, target.extensions, extensionCount);
     }
 
     /** Compares a key with the stored cart's owner, and then with its ID. */
@@ -83,7 +86,7 @@ final class CartCells {
         cart.keepUntilMs = cart.createdAtMs + (page[offset + TIMES] & ((1 << KEEP_BITS) - 1));
         cart.deadlineMs = status >>> DEADLINE_SHIFT;
         cart.itemCount = getItemCount(status);
-        cart.isCredited = (status & 8) != 0;
+        cart.isCredited = cells.getLink(slot, CREDIT) != 0;
         cart.state = STATES[(int) status & 7];
         cart.version = page[offset + VERSION] >>> Integer.SIZE;
         if (cart.itemCount > 1) {
@@ -131,17 +134,22 @@ final class CartCells {
         page[offset + TIMES] = cart.createdAtMs << KEEP_BITS | (cart.keepUntilMs - cart.createdAtMs);
         page[offset + STATUS] = cart.deadlineMs << DEADLINE_SHIFT
                 | (long) cart.itemCount << 4
-                | (cart.isCredited ? 8 : 0)
+                
                 | cart.state.ordinal();
         page[offset + VERSION] =
                 cart.version << Integer.SIZE | (cart.itemCount > 1 ? writeExtensions(cart, freeSlots) : 0);
         cells.sealCell(cart.slot);
+        storeCredit(cart);
+    }
+
+    void storeCredit(Cart cart) {
+        cells.setLink(cart.slot, CREDIT, cart.isCredited ? 1 : 0);
     }
 
     /** Writes the items after the first, backwards, and returns the first extension's slot. */
     private int writeExtensions(Cart cart, FreeSlots freeSlots) {
         int next = 0;
-        for (int cellIndex = Math.ceilDiv(cart.itemCount - 1, EXTENSION_ITEMS) - 1; cellIndex >= 0; cellIndex--) {
+        for (int cellIndex = countExtensions(cart.itemCount) - 1; cellIndex >= 0; cellIndex--) {
             int index = 1 + cellIndex * EXTENSION_ITEMS;
             int count = Math.min(EXTENSION_ITEMS, cart.itemCount - index);
             int slot = extensions.allocateCell(freeSlots.extensions);

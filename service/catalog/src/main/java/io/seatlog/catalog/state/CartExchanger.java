@@ -16,9 +16,11 @@ final class CartExchanger {
     private final Occupancy occupancy;
     private final TicketLimits limits;
     private final Allocator allocator;
+ private final LaneWriter writer;
     private final Cart newCart = new Cart();
 
-    CartExchanger(CatalogTables tables, Occupancy occupancy, TicketLimits limits, Allocator allocator) {
+    CartExchanger(CatalogTables tables, Occupancy occupancy, TicketLimits limits, Allocator allocator, LaneWriter writer) {
+ this.writer = writer;
         this.tables = tables;
         this.occupancy = occupancy;
         this.limits = limits;
@@ -45,7 +47,7 @@ final class CartExchanger {
         moveCharges(oldCart, keptCount);
         moveBetweenEvents(named, oldCart);
         newCart.raiseVersion();
-        tables.carts.saveCart(newCart);
+        writer.saveCart(newCart);
         return new CartResult(
                 named.getTimeMs(),
                 newCart.state,
@@ -121,7 +123,7 @@ final class CartExchanger {
             if (isInEvent && !wasInEvent) {
                 occupancy.addCart(event, newCart);
             } else if (wasInEvent && !isInEvent) {
-                occupancy.removeCart(event, !oldCart.wasSold());
+                occupancy.removeCart(event, oldCart);
             }
         }
     }

@@ -29,7 +29,7 @@ final class CartExecutor {
     private final CatalogTables tables;
     private final Occupancy occupancy;
     private final TicketLimits limits;
-    private final Cleaner cleaner;
+    private final LaneWriter writer;
     private final NamedEvents named;
     private final CartFinder finder;
     private final CartPreconditions preconditions;
@@ -37,16 +37,16 @@ final class CartExecutor {
     private final CartExchanger exchanger;
     private final Cart cart = new Cart();
 
-    CartExecutor(CatalogTables tables, Occupancy occupancy, TicketLimits limits, Cleaner cleaner) {
+    CartExecutor(CatalogTables tables, NamedEvents named, Occupancy occupancy, TicketLimits limits, LaneWriter writer) {
         this.tables = tables;
         this.occupancy = occupancy;
         this.limits = limits;
-        this.cleaner = cleaner;
-        named = new NamedEvents(tables.events, occupancy);
+        this.writer = writer;
+ this.named = named;
         finder = new CartFinder(tables);
         preconditions = new CartPreconditions(tables, named, finder);
         allocator = new Allocator(tables, limits);
-        exchanger = new CartExchanger(tables, occupancy, limits, allocator);
+        exchanger = new CartExchanger(tables, occupancy, limits, allocator, writer);
     }
 
     /** @param startMs the time from which a TTL counts, unless the effective time is later */
@@ -128,7 +128,7 @@ final class CartExecutor {
         if (failure == null) {
             limits.creditExpiredHolds(cart.owner, named.getTimeMs());
             limits.chargeCart(cart, 1);
-            tables.carts.saveCart(cart);
+            writer.saveCart(cart);
             List<Event> events = named.listEvents();
             for (int index = 0; index < events.size(); index++) {
                 occupancy.addCart(events.get(index), cart);
@@ -191,7 +191,7 @@ final class CartExecutor {
         cart.state = CartState.RELEASED;
         cart.deadlineMs = 0;
         saveChange();
-        cleaner.scheduleRemoval(cart);
+        writer.removalQueue.addCart(cart);
         return createResult(List.of(), freedItems);
     }
 
@@ -201,7 +201,7 @@ final class CartExecutor {
             event.getSeats().sellItem(cart.items[index]);
             limits.chargeItem(cart.owner, cart.items[index], -1, 1);
             if (cart.isFirstOfEvent(index)) {
-                occupancy.endHold(event);
+                occupancy.endHold(event, cart);
             }
         }
         cart.state = CartState.SOLD;
@@ -215,7 +215,7 @@ final class CartExecutor {
             cart.deadlineMs = deadlineMs;
             for (int index = 0; index < cart.itemCount; index++) {
                 if (cart.isFirstOfEvent(index)) {
-                    occupancy.addDeadline(tables.accessEvent(cart.items[index]), cart);
+                    HoldTable.updateDeadline(tables.accessEvent(cart.items[index]).holds, cart);
                 }
             }
         }
@@ -275,7 +275,7 @@ final class CartExecutor {
 
     private void saveChange() {
         cart.raiseVersion();
-        tables.carts.saveCart(cart);
+        writer.saveCart(cart);
     }
 
     private List<Item> listActiveItems() {

@@ -54,7 +54,7 @@ final class CartFinder {
     private int rankCart(Cart cart, NamedEvents named) {
         boolean isVisibleByTime = named.getTimeMs() < cart.getVisibleUntilMs();
         for (int index = 0; index < cart.itemCount && (isVisibleByTime || cart.wasSold()); index++) {
-            Event event = tables.events.getItemEvent(cart.items[index]);
+            Event event = tables.events.peekItemEvent(cart.items[index]);
             if (named.containsEvent(event) && !event.isArchived()) {
                 return SHARES_EVENT;
             }

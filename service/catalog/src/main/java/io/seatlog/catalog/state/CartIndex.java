@@ -12,7 +12,10 @@ final class CartIndex {
     private static final int SLOT_BITS = 31;
     private static final int MIN_CAPACITY = 4;
 
-    private long[][] segments;
+    /** Stands for all unused segments, and is too small for an entry. */
+ private final long[] emptySegment = new long[2];
+
+ private long[][] segments;
     private final LongAdder allocatedBytes = new LongAdder();
 
     /** @param segmentCount a power of two */
@@ -104,7 +107,7 @@ final class CartIndex {
 
     private long[] growSegment(int segmentIndex) {
         long[] oldSegment = segments[segmentIndex];
-        long[] segment = new long[2 * oldSegment.length - 1];
+        long[] segment = new long[Math.max(1 + MIN_CAPACITY, 2 * oldSegment.length - 1)];
         segment[0] = oldSegment[0];
         for (int index = 1; index < oldSegment.length; index++) {
             if (oldSegment[index] != 0) {
@@ -160,7 +163,7 @@ final class CartIndex {
     }
 
     void clearEntries() {
-        Arrays.setAll(segments, _ -> new long[1 + MIN_CAPACITY]);
+        Arrays.fill(segments, emptySegment);
         allocatedBytes.reset();
     }
 }

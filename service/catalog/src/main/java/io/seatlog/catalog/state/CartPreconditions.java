@@ -54,9 +54,8 @@ final class CartPreconditions {
             return blameCart(status != CatalogStatus.OK ? status : CatalogStatus.VERSION_MISMATCH, cart, state);
         }
         for (int index = 0; index < cart.itemCount; index++) {
-            Event event = tables.events.getItemEvent(cart.items[index]);
-            if (!named.containsEvent(event)) {
-                return Failures.blameEventId(CatalogStatus.EVENTS_MISMATCH, event.getId());
+            if (!named.containsEvent(tables.events.peekItemEvent(cart.items[index]))) {
+ return Failures.blameEventId(CatalogStatus.EVENTS_MISMATCH, tables.events.getEventId(PackedItem.getEventSlot(cart.items[index])));
             }
         }
         return command instanceof Scan scan

@@ -39,7 +39,7 @@ final class CartRecords {
         for (int index = 0; index < cart.itemCount; index++) {
             long item = cart.items[index];
             output.writeVarint(events.getEventId(PackedItem.getEventSlot(item)));
-            output.writeUnsigned(cart.wasSold() ? item : item & ~PackedItem.RECLAIMED, ITEM_BYTES);
+            output.writeUnsigned(item, ITEM_BYTES);
         }
     }
 

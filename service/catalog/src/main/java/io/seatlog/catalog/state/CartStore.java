@@ -33,7 +33,11 @@ final class CartStore {
         cartsById.splitSegments(sizes.segmentCount());
     }
 
-    int getLastSlot() {
+    int getOwnerShardCount() {
+ return Math.min(heldByOwner.getShardCount(), soldByOwner.getShardCount());
+}
+
+ int getLastSlot() {
         return cells.getLastSlot();
     }
 
@@ -64,10 +68,10 @@ final class CartStore {
     }
 
     /** Inserts a cart whose slot is 0, or replaces the one that was loaded. */
-    void storeCart(Cart cart) {
+    void storeCart(Cart cart, FreeSlots slots) {
         OwnerIndex index = getOwnerIndex(cart.state);
         if (cart.slot == 0) {
-            cells.insertCart(cart, freeSlots);
+            cells.insertCart(cart, slots);
             cartsById.addEntry(CatalogKeys.hashId(cart.cartId), cart.slot);
         } else {
             OwnerIndex oldIndex = getOwnerIndex(cells.verifyState(cart.slot));
@@ -77,7 +81,7 @@ final class CartStore {
             } else if (oldIndex != null) {
                 oldIndex.removeCart(oldOwner, cart.cartId, cart.slot);
             }
-            cells.replaceCart(cart, freeSlots);
+            cells.replaceCart(cart, slots);
         }
         if (index != null) {
             index.addCart(cart.owner, cart.cartId, cart.slot);

@@ -45,12 +45,11 @@ final class CartTable implements RecordTable {
         return store.getAllocatedBytes() + tombstones.getAllocatedBytes();
     }
 
-    void saveCart(Cart changedCart) {
-        store.storeCart(changedCart);
-        marks.markSlot(changedCart.slot);
-    }
+    void markCart(int slot) {
+ marks.markSlot(slot);
+}
 
-    void deleteCart(Cart deletedCart) {
+void deleteCart(Cart deletedCart) {
         store.removeCart(deletedCart);
         tombstones.pushValue(deletedCart.cartId);
         tombstones.pushValue(deletedCart.createdAtMs);

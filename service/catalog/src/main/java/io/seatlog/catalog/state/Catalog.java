@@ -1,5 +1,9 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.catalog.state.ScheduledCommands.LaneRange;
+import java.util.function.Function;
+import io.seatlog.command.BatchProcessor;
+import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.CartCommand;
@@ -32,26 +36,23 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machine of events and carts. One thread executes commands; any thread may use the {@link CatalogView}, which
- * takes this object's monitor and so delays execution while it copies.
+ * The state machine of events and carts. One thread passes commands, whose {@link Lane}s other threads help to execute. Any thread may use the
+ * {@link CatalogView}, which takes this object's monitor and so delays execution while it copies.
  *
  * <p>A read throws {@link CatalogRestoringException} during a restore.
  */
 public final class Catalog implements IncrementalStateMachine, CatalogView {
-    public static final int PREFETCH_COMMAND_COUNT = PrefetchList.WINDOW_SIZE;
+    /** How many changes to pass to {@link #replayChanges} at once. */
+ public static final int REPLAY_WINDOW_SIZE = LaneScheduler.MAX_WINDOW_SIZE;
 
     private static final long BYTES_PER_SEAT = 24;
     private static final long UNRESERVED_SEATS = 10_000_000;
 
     private final CatalogTables tables;
-    private final Occupancy occupancy;
-    private final TicketLimits limits;
+    private final List<Lane> lanes;
     private final Cleaner cleaner;
-    private final CartExecutor cartExecutor;
-    private final EventExecutor eventExecutor;
     private final CatalogReader reader;
-    private final Prefetcher prefetcher;
-    private final CommandWindow window;
+    private LaneRunner laneRunner = new ThreadLaneRunner();
     private Consumer<? super CorruptedStateException> corruptionHandler = _ -> {};
     private boolean isRestoring;
     private long restoreCount;
@@ -63,21 +64,23 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     /** @param capacitySeats the most seats of all unarchived events together; the same on all replicas */
     public Catalog(long capacitySeats) {
         tables = new CatalogTables(capacitySeats, this::startRestore);
-        var removalQueue = new RemovalQueue();
-        occupancy = new Occupancy(tables, removalQueue::addCart);
-        limits = new TicketLimits(tables);
-        cleaner = new Cleaner(tables, occupancy, limits, removalQueue);
-        cartExecutor = new CartExecutor(tables, occupancy, limits, cleaner);
-        eventExecutor = new EventExecutor(tables, occupancy, cleaner);
-        eventExecutor.setCapacity(capacitySeats);
-        reader = new CatalogReader(tables, occupancy);
-        prefetcher = new Prefetcher(tables);
-        window = new CommandWindow(prefetcher);
+        lanes = IntStream.range(0, Lane.COUNT).mapToObj(index -> new Lane(tables, index, this::scheduleCountRemoval)).toList();
+        cleaner = new Cleaner(tables, lanes);
+        reader = new CatalogReader(tables);
+    }
+
+    private void scheduleCountRemoval() {
+        cleaner.scheduleCountRemoval();
+    }
+
+    /** Replaces the helper threads, before the first command. */
+    public void setLaneRunner(LaneRunner runner) {
+        laneRunner = runner;
     }
 
     /** All replicas must call this between the same commands. */
     public synchronized void setCapacity(long capacitySeats) {
-        eventExecutor.setCapacity(capacitySeats);
+        tables.reservations.setCapacity(capacitySeats);
     }
 
     /** Sizes the tables for a larger capacity. That takes time in proportion to the carts, and changes the partitions. */
@@ -85,49 +88,91 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         tables.growTables(capacitySeats);
     }
 
-    /** For checkers: {@code listener} receives the key of all state that a command reads or writes. */
-    public void setAccessListener(@Nullable LongConsumer listener) {
-        tables.accessListener = listener;
+    /**
+     * For checkers whose lanes run on one thread: {@code listeners} returns, for each command, the receiver of the key of all state that it
+     * reads or writes.
+     */
+    public void setAccessListeners(@Nullable Function<CatalogCommand, LongConsumer> listeners) {
+        tables.accessListeners = listeners;
     }
 
     @Override
     public void execute(Command command, long timestampMicros, ByteWriter result) {
-        CatalogCommand decoded = window.takeCommand(command);
-        long timestampMs = clampTime(timestampMicros / 1000);
+        CatalogCommand decoded = CatalogProcessor.decodeCommand(command, new CatalogKeys());
+        long timestampMs = CatalogProcessor.clampTime(timestampMicros / 1000);
         ResultCodec.writeResult(
                 result,
                 decoded == null
-                        ? new Failure(CatalogStatus.INVALID)
-                        : executeCommand(decoded, timestampMs, clampTime(command.getStartMillis(timestampMs))));
-    }
-
-    private static long clampTime(long timeMs) {
-        return Math.clamp(timeMs, 0, CatalogLimits.MAX_TIME_MS);
+                        ? CatalogProcessor.INVALID
+                        : executeCommand(decoded, timestampMs, CatalogProcessor.clampTime(command.getStartMillis(timestampMs))));
     }
 
     /** @param startMs the time from which a TTL counts; see {@link Command#getStartMillis} */
     public synchronized CatalogResult executeCommand(CatalogCommand command, long timestampMs, long startMs) {
-        return switch (command) {
-            case CartCommand cartCommand -> cartExecutor.executeCommand(cartCommand, timestampMs, startMs);
-            case EventCommand eventCommand -> eventExecutor.executeCommand(eventCommand, timestampMs);
-            case ImportCarts importCarts -> cartExecutor.importCarts(importCarts, timestampMs);
-            case RetireLimitGroup retire -> eventExecutor.retireGroup(retire.limitGroup(), timestampMs);
-        };
+        CatalogResult result = lanes.getFirst().executeCommand(command, timestampMs, startMs);
+        lanes.getFirst().writer.publishChanges();
+        return result;
+    }
+
+    @Override
+    public BatchProcessor createBatchProcessor() {
+        return new CatalogProcessor(this);
+    }
+
+    /** Any thread may call this. */
+    ScheduledCommands createSchedule(int maxCount) {
+        return new ScheduledCommands(maxCount, tables.getShardMask(), laneRunner.getMinLaneSize());
+    }
+
+    void executeSchedule(ScheduledCommands commands) {
+        commands.getWindows().forEach(ranges -> executeWindow(commands, ranges));
+    }
+
+    private synchronized void executeWindow(ScheduledCommands commands, List<LaneRange> ranges) {
+        for (int index = 0; index < ranges.size(); index++) {
+            lanes.get(index).writer.reserveSlots(ranges.get(index).cellCount(), ranges.get(index).extensionCount());
+        }
+        laneRunner.runLanes(ranges.size(), index -> lanes.get(index).executeRange(commands, ranges.get(index).start(), ranges.get(index).end()));
+        for (int index = 0; index < ranges.size(); index++) {
+            lanes.get(index).writer.publishChanges();
+        }
+    }
+
+    /** Like {@link #replayChanges} with one change. */
+    public void replayChange(CatalogCommand command, CatalogResult.Success result) {
+        checkReplay(command, executeCommand(command, result.timeMs(), inferStartMs(command, result)), result);
     }
 
     /**
-     * Applies a change that a voter has executed. The successful commands alone, in an order that keeps that of each key,
+     * Applies changes that a voter has executed. The successful commands alone, in an order that keeps that of each key,
      * give the voter's state.
      *
-     * @throws IllegalStateException if the command has another result here
+     * @throws IllegalStateException if a command has another result here
      */
-    public void replayChange(CatalogCommand command, CatalogResult.Success result) {
+    public void replayChanges(List<? extends CatalogCommand> commands, List<? extends CatalogResult.Success> results) {
+        ScheduledCommands schedule = createSchedule(commands.size());
+        var keys = new CatalogKeys();
+        for (int position = 0; position < commands.size(); position++) {
+            CatalogCommand command = commands.get(position);
+            CatalogResult.Success result = results.get(position);
+            schedule.addCommand(command, keys.load(command), result.timeMs(), inferStartMs(command, result));
+        }
+        schedule.endWindow();
+        executeSchedule(schedule);
+        for (int position = 0; position < commands.size(); position++) {
+            checkReplay(commands.get(position), schedule.getResultAt(position), results.get(position));
+        }
+    }
+
+    private static long inferStartMs(CatalogCommand command, CatalogResult result) {
         long ttlMs =
                 command instanceof Hold hold ? hold.ttlMs() : command instanceof Extend extend ? extend.ttlMs() : 0;
-        long startMs = result instanceof CartResult cart ? cart.expiresAtMs() - ttlMs : 0;
-        CatalogResult replayed = executeCommand(command, result.timeMs(), startMs);
-        if (!replayed.equals(result)) {
-            throw new IllegalStateException(command + " has the result " + replayed + "; expected " + result);
+        return result instanceof CartResult cart ? cart.expiresAtMs() - ttlMs : 0;
+    }
+
+    private static void checkReplay(CatalogCommand command, CatalogResult replayed, CatalogResult expected) {
+        if (!replayed.equals(expected)) {
+            throw new IllegalStateException(command + " has the result " + replayed + "; expected " + expected);
         }
     }
 
@@ -138,22 +183,10 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     @Override
     public synchronized void onWatermarkAdvanced(long watermarkMicros) {
-        LongConsumer listener = tables.accessListener;
-        tables.accessListener = null;
+        
         cleaner.removeRecords(watermarkMicros / 1000);
-        tables.accessListener = listener;
+        
         usedExcessBytes = Math.max(0, getExcessBytes() - tables.carts.store.getFreeBytes());
-    }
-
-    @Override
-    public void prefetchCommands(BatchReader commands, int[] commandIndexes) {
-        window.startBatch(commands, commandIndexes);
-    }
-
-    /** Makes the next {@link #replayChange} calls faster. Pass about {@link #PREFETCH_COMMAND_COUNT}, on the executing thread. */
-    public void prefetchCommands(List<? extends CatalogCommand> commands) {
-        commands.forEach(prefetcher::addCommand);
-        prefetcher.prefetchCommands();
     }
 
     @Override
@@ -168,13 +201,14 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     @Override
     public void finishRestore() {
-        tables.carts.finishRestore();
+        tables.updateShardMask();
+ tables.carts.finishRestore();
         tables.carts.store.cells.releaseUnusedPages();
         tables.events.finishRestore();
-        eventExecutor.restoreReservations();
+        tables.reservations.restoreReservations(tables.events);
         cleaner.restartCleanup();
-        limits.clearOwnerTimes();
-        IndexRebuilder.rebuildIndexes(tables, occupancy, limits, cleaner);
+        tables.ownerTimes.clearTimes();
+        IndexRebuilder.rebuildIndexes(tables, lanes.getFirst());
         synchronized (this) {
             isRestoring = false;
         }
@@ -198,7 +232,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
                 cart.createdAtMs -= shiftMs;
                 cart.keepUntilMs -= shiftMs;
                 cart.deadlineMs = cart.state == CartState.HELD ? Math.max(1, cart.deadlineMs - millis) : 0;
-                tables.carts.store.storeCart(cart);
+                tables.carts.store.storeCart(cart, tables.carts.store.freeSlots);
             }
         }
     }
@@ -206,7 +240,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     /** A small catalog needs no reserve of its own, so that a cluster without events needs no more heap. */
     @Override
     public OptionalLong getMaxStateBytes() {
-        return OptionalLong.of(computeReservedBytes(eventExecutor.getCapacity()));
+        return OptionalLong.of(computeReservedBytes(tables.reservations.getCapacity()));
     }
 
     static long computeReservedBytes(long capacitySeats) {
@@ -225,8 +259,8 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     public synchronized Totals getTotals() {
         return new Totals(
-                eventExecutor.getCapacity(),
-                eventExecutor.getReservedSeats(),
+                tables.reservations.getCapacity(),
+                tables.reservations.getReservedSeats(),
                 tables.events.getEventCount(),
                 tables.carts.store.getCartCount());
     }

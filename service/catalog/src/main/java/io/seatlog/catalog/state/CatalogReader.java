@@ -20,19 +20,19 @@ final class CatalogReader {
     private static final int CARTS_PER_STEP = 128;
 
     private final CatalogTables tables;
-    private final Occupancy occupancy;
+    
     private final Cart cart = new Cart();
 
     /** The items of an event whose deadline has passed, and the next time at which the event changes by itself. */
     private static final class Expiries {
-        final Set<Integer> cartSlots = new HashSet<>();
+        
         final List<Long> items = new ArrayList<>();
         long validUntilMs = Long.MAX_VALUE;
     }
 
-    CatalogReader(CatalogTables tables, Occupancy occupancy) {
+    CatalogReader(CatalogTables tables) {
         this.tables = tables;
-        this.occupancy = occupancy;
+        
     }
 
     EventSummary summarizeEvent(Event event, long nowMs) {
@@ -55,26 +55,18 @@ final class CatalogReader {
         if (event.getPendingOpeningMs(timeMs) > 0) {
             expiries.validUntilMs = event.getPendingOpeningMs(timeMs);
         }
-        collectExpiries(event, event.holds, 0, timeMs, expiries);
+        long nextExpiryMs = HoldTable.visitExpiredSlots(event.holds, timeMs, slot -> collectItems(event, slot, expiries));
+        expiries.validUntilMs = Math.min(expiries.validUntilMs, nextExpiryMs);
         return expiries;
     }
 
-    private void collectExpiries(Event event, long[] holds, int index, long timeMs, Expiries expiries) {
-        long deadlineMs = HoldQueue.getDeadline(holds, index);
-        if (index >= HoldQueue.getSize(holds) || deadlineMs > timeMs) {
-            expiries.validUntilMs = Math.min(expiries.validUntilMs, deadlineMs);
-            return;
-        }
-        if (occupancy.loadHold(event, deadlineMs, HoldQueue.getCartSlot(holds, index), cart)
-                && expiries.cartSlots.add(cart.slot)) {
-            for (int itemIndex = 0; itemIndex < cart.itemCount; itemIndex++) {
-                if (PackedItem.getEventSlot(cart.items[itemIndex]) == event.getSlot()) {
-                    expiries.items.add(cart.items[itemIndex]);
-                }
+    private void collectItems(Event event, int cartSlot, Expiries expiries) {
+        tables.carts.store.loadCart(cartSlot, cart);
+        for (int index = 0; index < cart.itemCount; index++) {
+            if (PackedItem.getEventSlot(cart.items[index]) == event.getSlot()) {
+                expiries.items.add(cart.items[index]);
             }
         }
-        collectExpiries(event, holds, 2 * index + 1, timeMs, expiries);
-        collectExpiries(event, holds, 2 * index + 2, timeMs, expiries);
     }
 
     private static List<SectionSummary> summarizeSections(EventSeats seats, Expiries expiries) {
@@ -176,7 +168,7 @@ final class CatalogReader {
     }
 
     private boolean hasExpired(long nowMs) {
-        return cart.getState(nowMs) == CartState.EXPIRED || cart.isCredited || cart.hasReclaimedItem();
+        return cart.getState(nowMs) == CartState.EXPIRED || cart.isCredited || CartItems.hasExpiredItem(tables.events, cart);
     }
 
     private void addSummary(SortedMap<Long, CartSummary> summaries) {

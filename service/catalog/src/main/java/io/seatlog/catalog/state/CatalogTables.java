@@ -1,5 +1,7 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.catalog.CatalogCommand;
+import java.util.function.Function;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.command.RecordTable;
 import java.util.List;
@@ -12,17 +14,36 @@ final class CatalogTables {
     final EventTable events;
     final CartTable carts;
     final LimitCounts counts;
+    final OwnerTimes ownerTimes = new OwnerTimes();
+    final Reservations reservations = new Reservations();
     private TableSizes sizes;
+    private volatile int shardMask;
 
-    /** Receives the key of all state that a command uses. */
     @Nullable
-    LongConsumer accessListener;
+    Function<CatalogCommand, LongConsumer> accessListeners;
+
+    /** Receives the key of all state that the current command uses. */
+ private @Nullable LongConsumer accessListener;
 
     CatalogTables(long capacity, Runnable onRestoreStarted) {
         sizes = TableSizes.computeSizes(capacity);
         events = new EventTable(groups, sizes.getEventPartitionCount());
         carts = new CartTable(new CartStore(sizes), events, sizes.partitionCount(), onRestoreStarted);
-        counts = new LimitCounts(groups, sizes.segmentCount());
+        counts = new LimitCounts(groups, sizes);
+        reservations.setCapacity(capacity);
+        updateShardMask();
+    }
+
+    /**
+     * Two carts, or two owners, whose hashes differ under this mask share no word of any table. It never loses a bit, so any thread may use an old
+     * value.
+     */
+    int getShardMask() {
+        return shardMask;
+    }
+
+    void updateShardMask() {
+        shardMask = Math.min(sizes.segmentCount(), carts.store.getOwnerShardCount()) - 1;
     }
 
     /** Rehashes all carts and counts if {@code capacity} needs more partitions. The next checkpoint is then a full one. */
@@ -32,7 +53,8 @@ final class CatalogTables {
             sizes = newSizes;
             events.setPartitionCount(sizes.getEventPartitionCount());
             carts.growTables(sizes);
-            counts.splitSegments(sizes.segmentCount());
+            counts.growSegments(sizes);
+ updateShardMask();
         }
     }
 
@@ -43,6 +65,13 @@ final class CatalogTables {
 
     long getAllocatedBytes() {
         return carts.getAllocatedBytes() + events.getAllocatedBytes() + counts.getAllocatedBytes();
+    }
+
+    /** @param command null after its end */
+    void reportCommand(@Nullable CatalogCommand command) {
+        if (accessListeners != null) {
+            accessListener = command == null ? null : accessListeners.apply(command);
+        }
     }
 
     void reportEventAccess(Event event) {
@@ -69,9 +98,9 @@ final class CatalogTables {
         }
     }
 
-    /** Returns an item's event, whose key the command must have. */
+    /** Returns an item's event, which the command must have named, and so verified. */
     Event accessEvent(long item) {
-        Event event = events.getItemEvent(item);
+        Event event = events.peekItemEvent(item);
         reportEventAccess(event);
         return event;
     }

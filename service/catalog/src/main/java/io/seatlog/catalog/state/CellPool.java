@@ -66,6 +66,14 @@ final class CellPool {
         return (int) freeSlots.popValue();
     }
 
+    /** Moves {@code count} free slots from {@code source} to {@code target}. */
+    void reserveCells(LongStack source, LongStack target, int count) {
+        while (source.getSize() < count) {
+            addFreeCells(source);
+        }
+        source.moveValues(target, count);
+    }
+
     /** Allocates a whole page outside the monitor, since that can take a millisecond. */
     private void addFreeCells(LongStack freeSlots) {
         int firstSlot = claimSlots();

@@ -1,5 +1,6 @@
 package io.seatlog.catalog.state;
 
+import java.util.List;
 import io.seatlog.catalog.CartState;
 
 /**
@@ -18,7 +19,7 @@ final class Cleaner {
     private final CatalogTables tables;
     private final Occupancy occupancy;
     private final TicketLimits limits;
-    private final RemovalQueue queue;
+    private final List<RemovalQueue> queues;
     private final Cart cart = new Cart();
     private final PrefetchList prefetchList = new PrefetchList();
     private final int[] slots = new int[PrefetchList.WINDOW_SIZE];
@@ -27,15 +28,11 @@ final class Cleaner {
     private int countPartition;
     private int remainingCountPartitions;
 
-    Cleaner(CatalogTables tables, Occupancy occupancy, TicketLimits limits, RemovalQueue queue) {
+    Cleaner(CatalogTables tables, List<Lane> lanes) {
         this.tables = tables;
-        this.occupancy = occupancy;
-        this.limits = limits;
-        this.queue = queue;
-    }
-
-    void scheduleRemoval(Cart releasedCart) {
-        queue.addCart(releasedCart);
+        occupancy = lanes.getFirst().occupancy;
+        limits = lanes.getFirst().limits;
+        queues = lanes.stream().map(lane -> lane.writer.removalQueue).toList();
     }
 
     /** A limit group may have retired. */
@@ -44,23 +41,17 @@ final class Cleaner {
     }
 
     void restartCleanup() {
-        queue.clearSlots();
+        queues.forEach(RemovalQueue::clearSlots);
         scheduleCountRemoval();
         sweptSlot = 0;
     }
 
     void removeRecords(long watermarkMs) {
         long elapsedMs = Math.clamp(watermarkMs - lastWatermarkMs, 0, MAX_SWEEP_MS);
-        // Removing twice as many carts as are queued keeps up with any command rate.
-        long removalAllowance = MIN_STEP_CARTS + 2 * queue.takeAddedCount() + Math.min(MAX_STEP_CARTS, 100 * elapsedMs);
-        for (int count; removalAllowance > 0 && (count = queue.pollSlots(watermarkMs, slots)) > 0; ) {
-            removalAllowance -= count;
-            tables.carts.store.prefetchRemovals(prefetchList, slots, count);
-            for (int index = 0; index < count; index++) {
-                removeIfInvisible(slots[index], watermarkMs);
-            }
-        }
-        int slotCount = tables.carts.store.getLastSlot();
+        for (RemovalQueue queue : queues) {
+ removeQueuedCarts(queue, watermarkMs, elapsedMs);
+}
+int slotCount = tables.carts.store.getLastSlot();
         long sweptCount = Math.min(Math.min(slotCount, MAX_STEP_CARTS), elapsedMs * (1 + slotCount / MAX_SWEEP_MS));
         for (; sweptCount > 0; sweptCount--) {
             sweptSlot = sweptSlot % slotCount + 1;
@@ -75,13 +66,25 @@ final class Cleaner {
         lastWatermarkMs = watermarkMs;
     }
 
+    private void removeQueuedCarts(RemovalQueue queue, long watermarkMs, long elapsedMs) {
+        // Removing twice as many carts as are queued keeps up with any command rate.
+        long removalAllowance = 2 * queue.takeAddedCount() + (MIN_STEP_CARTS + Math.min(MAX_STEP_CARTS, 100 * elapsedMs)) / queues.size();
+        for (int count; removalAllowance > 0 && (count = queue.pollSlots(watermarkMs, slots)) > 0; ) {
+            removalAllowance -= count;
+            tables.carts.store.prefetchRemovals(prefetchList, slots, count);
+            for (int index = 0; index < count; index++) {
+                removeIfInvisible(slots[index], watermarkMs);
+            }
+        }
+    }
+
     private void removeIfInvisible(int slot, long watermarkMs) {
         if (!tables.carts.store.loadCart(slot, cart) || cart.getVisibleUntilMs() > watermarkMs) {
             return;
         }
-        for (int index = 0; index < cart.itemCount && cart.wasSold(); index++) {
+        for (int index = 0; index < cart.itemCount && cart.state != CartState.RELEASED; index++) {
             Event event = tables.events.getItemEvent(cart.items[index]);
-            if (!event.isArchived() || event.getTimeMs() > watermarkMs) {
+            if (cart.wasSold() && (!event.isArchived() || event.getTimeMs() > watermarkMs)) {
                 return;
             }
         }

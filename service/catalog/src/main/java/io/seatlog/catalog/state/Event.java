@@ -16,7 +16,7 @@ final class Event {
     private final long id;
     /** The index in the {@link EventTable}, which differs between replicas. */
     private final int slot;
-    /** The slot in {@link LimitGroups}, or 0. */
+    /** The slot in {@link LimitGroups}, or 0. It has its own parity bit, since the check sum needs the key. */
     private int groupSlot;
 
     private int stateOrdinal;
@@ -40,8 +40,8 @@ final class Event {
     @Nullable
     EventSeats seats;
 
-    /** See {@link HoldQueue}. Only {@link EventTable#setHolds} replaces it. */
-    long[] holds = HoldQueue.EMPTY;
+    /** See {@link HoldTable}. Only {@link EventTable#setHolds} replaces it. */
+    long[] holds = HoldTable.EMPTY;
 
     /** Affects only the caches of stale reads. */
     long changeCount;
@@ -71,12 +71,12 @@ final class Event {
     }
 
     int getGroupSlot() {
-        return groupSlot;
+        return Parity.decodeInt(groupSlot);
     }
 
     void setGroupSlot(int value) {
-        checkSum += value - (long) groupSlot;
-        groupSlot = value;
+        checkSum += Parity.encodeInt(value) - (long) groupSlot;
+ groupSlot = Parity.encodeInt(value);
     }
 
     int getMaxCarts() {

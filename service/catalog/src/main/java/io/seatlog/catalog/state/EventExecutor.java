@@ -21,54 +21,18 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Executes the commands on events and limit groups, and keeps the capacity that the events reserve. */
+/** Executes the commands on events and limit groups. */
 final class EventExecutor {
-    private static final int CAPACITY = 0;
-    private static final int RESERVED = 1;
-
     private final CatalogTables tables;
     private final Occupancy occupancy;
-    private final Cleaner cleaner;
+    private final LaneWriter writer;
+    private final Runnable onGroupRetired;
 
-    /** In seats, with parity bits. */
-    private final long[] totals = new long[2];
-
-    EventExecutor(CatalogTables tables, Occupancy occupancy, Cleaner cleaner) {
+    EventExecutor(CatalogTables tables, Occupancy occupancy, LaneWriter writer, Runnable onGroupRetired) {
         this.tables = tables;
         this.occupancy = occupancy;
-        this.cleaner = cleaner;
-    }
-
-    long getCapacity() {
-        return Parity.getLong(totals, CAPACITY);
-    }
-
-    void setCapacity(long seatCount) {
-        Parity.setLong(totals, CAPACITY, seatCount);
-    }
-
-    long getReservedSeats() {
-        return Parity.getLong(totals, RESERVED);
-    }
-
-    void restoreReservations() {
-        Parity.setLong(totals, RESERVED, 0);
-        for (Event event : tables.events.listEvents()) {
-            Parity.addLong(totals, RESERVED, event.isArchived() ? 0 : computeReservation(event));
-        }
-    }
-
-    private static long getDefaultMaxCarts(int capacity) {
-        return 2L * capacity + 1_000;
-    }
-
-    /** Each two carts beyond the default take as much capacity as a seat. */
-    private static long computeReservation(int capacity, long maxCarts) {
-        return capacity + Math.max(0, maxCarts - getDefaultMaxCarts(capacity)) / 2;
-    }
-
-    private static long computeReservation(Event event) {
-        return computeReservation(event.getSeats().layout.getCapacity(), event.getMaxCarts());
+        this.writer = writer;
+        this.onGroupRetired = onGroupRetired;
     }
 
     CatalogResult executeCommand(EventCommand command, long timestampMs) {
@@ -101,7 +65,7 @@ final class EventExecutor {
             case ArchiveEvent _ -> archiveEvent(event);
         }
         event.setVersion(event.getVersion() + 1);
-        tables.events.markStatus(event);
+        writer.markStatus(event);
         return createResult(event, nowMs);
     }
 
@@ -129,8 +93,8 @@ final class EventExecutor {
 
     private CatalogResult createEvent(CreateEvent create, long nowMs) {
         tables.reportCatalogAccess();
-        long maxCarts = create.maxCarts() != 0 ? create.maxCarts() : getDefaultMaxCarts(create.getCapacity());
-        long reservation = computeReservation(create.getCapacity(), maxCarts);
+        long maxCarts = create.maxCarts() != 0 ? create.maxCarts() : Reservations.getDefaultMaxCarts(create.getCapacity());
+        long reservation = Reservations.computeReservation(create.getCapacity(), maxCarts);
         LimitGroups groups = tables.groups;
         int groupSlot = create.limitGroup() == 0 ? 0 : groups.findSlot(create.limitGroup());
         if (groupSlot != 0 && groups.isRetired(groupSlot)) {
@@ -139,11 +103,11 @@ final class EventExecutor {
         if (groupSlot != 0 && groups.getTicketLimit(groupSlot) != create.ticketLimit()) {
             return new Failure(CatalogStatus.LIMIT_MISMATCH);
         }
-        if (getReservedSeats() + reservation > getCapacity()
+        if (tables.reservations.getReservedSeats() + reservation > tables.reservations.getCapacity()
                 || tables.events.getEventCount() == EventTable.MAX_EVENT_COUNT) {
             return new Failure(CatalogStatus.CATALOG_FULL);
         }
-        Parity.addLong(totals, RESERVED, reservation);
+        tables.reservations.addReservedSeats( reservation);
         Event event = tables.events.getOrCreateEvent(create.eventId());
         tables.events.setLayout(event, create.sections());
         event.setState(create.opensAtMs() != 0 ? EventState.OPEN : create.state(), create.opensAtMs());
@@ -156,21 +120,21 @@ final class EventExecutor {
             event.setGroupSlot(groupSlot);
         }
         occupancy.advanceTime(event, nowMs);
-        tables.events.markStatus(event);
-        tables.events.markDefinition(event);
+        writer.markStatus(event);
+        writer.markDefinition(event);
         return createResult(event, nowMs);
     }
 
     /** Takes constant time: the {@link Cleaner} drops the event's carts later. */
     private void archiveEvent(Event event) {
         tables.reportCatalogAccess();
-        Parity.addLong(totals, RESERVED, -computeReservation(event));
+        tables.reservations.addReservedSeats( -Reservations.computeReservation(event));
         event.setState(EventState.ARCHIVED, 0);
         tables.events.setLayout(event, null);
-        tables.events.setHolds(event, HoldQueue.EMPTY);
+        tables.events.setHolds(event, HoldTable.EMPTY);
         if (event.getGroupSlot() != 0) {
             tables.groups.addUnarchivedEvents(event.getGroupSlot(), -1);
-            cleaner.scheduleCountRemoval();
+            onGroupRetired.run();
         }
     }
 
@@ -187,7 +151,7 @@ final class EventExecutor {
             return new Failure(CatalogStatus.LIMIT_GROUP_IN_USE);
         }
         tables.groups.retireGroup(slot);
-        cleaner.scheduleCountRemoval();
+        onGroupRetired.run();
         return new RetirementResult(timestampMs);
     }
 
@@ -240,6 +204,6 @@ final class EventExecutor {
             int offset = seats.layout.getStart(item.section()) + item.firstSeat();
             seats.changeBlock(pool, item.section(), offset, item.count(), command instanceof Block);
         }
-        tables.events.markDefinition(event);
+        writer.markDefinition(event);
     }
 }

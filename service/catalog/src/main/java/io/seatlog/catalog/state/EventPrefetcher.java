@@ -4,7 +4,9 @@ package io.seatlog.catalog.state;
 final class EventPrefetcher {
     static final int CAPACITY = 2 * PrefetchList.WINDOW_SIZE;
 
-    private static final int NO_SECTION = -1;
+    static final int NO_HOLD = -1;
+
+ private static final int NO_SECTION = -1;
 
     private final EventTable table;
     private final PrefetchList list;
@@ -15,7 +17,11 @@ final class EventPrefetcher {
     private final int[] positions = new int[CAPACITY];
 
     private final boolean[] areSales = new boolean[CAPACITY];
-    private int count;
+    
+/** The hash of the cart's ID, or {@link #NO_HOLD}. */
+ private final int[] holdHashes = new int[CAPACITY];
+
+ private int count;
 
     EventPrefetcher(EventTable table, PrefetchList list) {
         this.table = table;
@@ -23,16 +29,17 @@ final class EventPrefetcher {
     }
 
     /** Adds the seats of a stored item. */
-    void addOffset(int eventSlot, int offset, boolean isSale) {
-        addItem(eventSlot, NO_SECTION, offset, isSale);
+    void addOffset(int eventSlot, int offset, boolean isSale, int holdHash) {
+        addItem(eventSlot, NO_SECTION, offset, isSale, holdHash);
     }
 
     /** Ignores an unknown {@code eventSlot}. At most {@link #CAPACITY} calls may precede {@link #prefetchEvents}. */
-    void addItem(int eventSlot, int section, int firstSeat, boolean isSale) {
+    void addItem(int eventSlot, int section, int firstSeat, boolean isSale, int holdHash) {
         eventSlots[count] = eventSlot;
         sections[count] = section;
         positions[count] = firstSeat;
         areSales[count] = isSale;
+ holdHashes[count] = holdHash;
         count += table.hasSlot(eventSlot) ? 1 : 0;
     }
 
@@ -50,7 +57,9 @@ final class EventPrefetcher {
         list.consumeSum(sum);
         for (int index = 0; index < count; index++) {
             Event event = table.peekEvent(eventSlots[index]);
-            HoldQueue.prefetchTail(list, event.holds);
+            if (holdHashes[index] != NO_HOLD) {
+ HoldTable.prefetchEntry(list, event.holds, holdHashes[index]);
+}
             EventSeats seats = event.seats;
             if (seats != null && sections[index] == NO_SECTION) {
                 seats.prefetchOffset(list, positions[index], areSales[index]);

@@ -106,7 +106,7 @@ final class EventTable implements RecordTable {
         return event;
     }
 
-    /** For a prefetch: verifies nothing. */
+    /** Verifies nothing, so it is safe while another lane changes the event. */
     Event peekEvent(int slot) {
         return events[slot];
     }
@@ -116,7 +116,12 @@ final class EventTable implements RecordTable {
         return Parity.getLong(eventIds, slot);
     }
 
-    Event getItemEvent(long item) {
+    /** Like {@link #peekEvent}. */
+ Event peekItemEvent(long item) {
+ return events[PackedItem.getEventSlot(item)];
+}
+
+ Event getItemEvent(long item) {
         return getEvent(PackedItem.getEventSlot(item));
     }
 
@@ -166,12 +171,12 @@ final class EventTable implements RecordTable {
         list.addWord(eventIds, slot);
     }
 
-    void markStatus(Event event) {
-        statusMarks.markSlot(event.getSlot());
+    void markStatus(int slot) {
+ statusMarks.markSlot(slot);
     }
 
-    void markDefinition(Event event) {
-        definitionMarks.markSlot(event.getSlot());
+    void markDefinition(int slot) {
+ definitionMarks.markSlot(slot);
     }
 
     @Override

@@ -36,8 +36,8 @@ final class IndexRebuilder {
         this.threadIndex = threadIndex;
     }
 
-    static void rebuildIndexes(CatalogTables tables, Occupancy occupancy, TicketLimits limits, Cleaner cleaner) {
-        int threadCount = Integer.highestOneBit(
+    static void rebuildIndexes(CatalogTables tables, Lane lane) {
+ int threadCount = Integer.highestOneBit(
                 Math.clamp(tables.carts.store.getLastSlot() / MIN_SLOTS_PER_THREAD, 1, MAX_THREAD_COUNT));
         byte[] seatThreads = new byte[tables.carts.store.getLastSlot() + 1];
         byte[] ownerThreads = new byte[seatThreads.length];
@@ -47,7 +47,7 @@ final class IndexRebuilder {
                         index -> new IndexRebuilder(tables, threadCount, index).assignSlots(seatThreads, ownerThreads));
         int seatedCount = IntStream.range(0, threadCount)
                 .parallel()
-                .map(index -> new IndexRebuilder(tables, threadCount, index).restoreSoldSeats(occupancy, seatThreads))
+                .map(index -> new IndexRebuilder(tables, threadCount, index).restoreSoldSeats(lane.occupancy, seatThreads))
                 .sum();
         int indexedCount = IntStream.range(0, threadCount)
                 .parallel()
@@ -56,7 +56,7 @@ final class IndexRebuilder {
         if (seatedCount != indexedCount) {
             throw new CorruptedStateException("the assignment of restored carts to threads");
         }
-        new IndexRebuilder(tables, 1, 0).restoreUnsoldCarts(occupancy, limits, cleaner, seatThreads);
+        new IndexRebuilder(tables, 1, 0).restoreUnsoldCarts(lane, seatThreads);
     }
 
     /** Fills this thread's range of both arrays. */
@@ -99,7 +99,7 @@ final class IndexRebuilder {
             prefetchCells(count);
             for (int index = 0; index < count; index++) {
                 long item = cells.peekFirstItem(slots[index]);
-                prefetcher.addOffset(PackedItem.getEventSlot(item), PackedItem.getOffset(item), true);
+                prefetcher.addOffset(PackedItem.getEventSlot(item), PackedItem.getOffset(item), true, EventPrefetcher.NO_HOLD);
             }
             prefetcher.prefetchEvents();
             prefetchList.loadWords();
@@ -156,7 +156,7 @@ final class IndexRebuilder {
         return CatalogKeys.hashId(cells.peekOwner(slot));
     }
 
-    private void restoreUnsoldCarts(Occupancy occupancy, TicketLimits limits, Cleaner cleaner, byte[] threads) {
+    private void restoreUnsoldCarts(Lane lane, byte[] threads) {
         int lastSlot = cells.getLastSlot();
         for (int slot = 1; slot <= lastSlot; slot++) {
             if (threads[slot] != NO_THREAD || !cells.loadCart(slot, cart)) {
@@ -164,14 +164,14 @@ final class IndexRebuilder {
             }
             if (cart.state == CartState.HELD) {
                 for (int index = 0; index < cart.itemCount; index++) {
-                    occupancy.restoreItem(cart, index);
-                }
-                limits.restoreHold(cart);
+ lane.occupancy.restoreItem(cart, index);
+ }
+ lane.limits.restoreHold(cart);
                 store.heldByOwner.addCart(cart.owner, cart.cartId, slot);
-                store.storeCart(cart);
+                
             }
-            if (cart.state == CartState.RELEASED || cart.hasReclaimedItem()) {
-                cleaner.scheduleRemoval(cart);
+            if (cart.state == CartState.RELEASED || CartItems.hasExpiredItem(tables.events, cart)) {
+                lane.writer.removalQueue.addCart(cart);
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.command.BatchProcessor;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.ResultCodec;
@@ -64,7 +65,7 @@ public final class Inventory implements IncrementalStateMachine {
         }
     }
 
-    /** Makes {@link #execute} replay each command with the result from {@code source}. */
+    /** Makes {@link #execute} replay each command with the result from {@code source}. It must precede {@link #createBatchProcessor}. */
     public void setResultSource(Function<Command, byte[]> source) {
         resultSource = source;
     }
@@ -75,7 +76,7 @@ public final class Inventory implements IncrementalStateMachine {
             byte[] recordedResult = resultSource.apply(command);
             replayChange(command, ByteReader.wrap(recordedResult));
             result.writeBytes(recordedResult, 0, recordedResult.length);
-        } else if (command.getKeyCount() > 0 && command.getKey(0) < 0 && CommandCodec.isCatalogCommand(command)) {
+        } else if (isForCatalog(command)) {
             catalog.execute(command, timestampMicros, result);
         } else {
             seats.execute(command, timestampMicros, result);
@@ -96,9 +97,14 @@ public final class Inventory implements IncrementalStateMachine {
     }
 
     @Override
-    public void prefetchCommands(BatchReader commands, int[] commandIndexes) {
-        seats.prefetchCommands(commands, commandIndexes);
-        catalog.prefetchCommands(commands, commandIndexes);
+    public BatchProcessor createBatchProcessor() {
+        return resultSource != null
+                ? IncrementalStateMachine.super.createBatchProcessor()
+                : new InventoryProcessor(seats.createBatchProcessor(), catalog.createBatchProcessor());
+    }
+
+    static boolean isForCatalog(Command command) {
+        return command.getKeyCount() > 0 && command.getKey(0) < 0 && CommandCodec.isCatalogCommand(command);
     }
 
     /** Makes every hold expire {@code millis} earlier. Only for a copy that is outside any cluster. */

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
  * The held and the bought seats of each (owner, limit group), under the owner's key. A record has the bought seats, since
  * they outlive transfers and archiving; the held ones follow from the carts.
  *
- * <p>Each partition is one of the {@link Segments}, and starts with its size. An entry is two words with parity bits: the owner, and then the
+ * <p>Each of the {@link Segments} starts with its size. An entry is two words with parity bits: the owner, and then the
  * group's slot, both counts and a change mark.
  */
 final class LimitCounts implements RecordTable {
@@ -23,7 +23,12 @@ final class LimitCounts implements RecordTable {
     private static final int MIN_CAPACITY = 4;
 
     private final LimitGroups groups;
-    private long[][] segments;
+    
+/** Stands for all unused segments, and is too small for an entry. */
+ private final long[] emptySegment = new long[HEADER_WORDS + 2];
+
+ private long[][] segments;
+ private int partitionCount;
 
     /** The owner and the group's slot of each marked entry. */
     private final LongStack changedKeys = new LongStack();
@@ -31,10 +36,10 @@ final class LimitCounts implements RecordTable {
     private final BlockWriter blocks = new BlockWriter(Segments.SHARD_COUNT);
     private final LongAdder allocatedBytes = new LongAdder();
 
-    /** @param partitionCount a power of two */
-    LimitCounts(LimitGroups groups, int partitionCount) {
+    LimitCounts(LimitGroups groups, TableSizes sizes) {
         this.groups = groups;
-        segments = new long[partitionCount][];
+        segments = new long[sizes.segmentCount()][];
+ partitionCount = sizes.countPartitionCount();
         clearRecords();
     }
 
@@ -44,7 +49,7 @@ final class LimitCounts implements RecordTable {
 
     /** Returns the bought and the held seats, including expired holds that were not credited yet. */
     int getTotalCount(long owner, int groupSlot) {
-        long[] segment = segments[getPartition(owner)];
+        long[] segment = segments[getSegmentIndex(owner)];
         long value = Parity.getLong(segment, findPosition(segment, owner, groupSlot) + 1);
         return getBoughtCount(value) + getHeldCount(value);
     }
@@ -62,15 +67,21 @@ final class LimitCounts implements RecordTable {
         list.addWord(segment, position + PrefetchList.LINE_WORDS - 1);
     }
 
-    void addCounts(long owner, int groupSlot, int heldDifference, int boughtDifference) {
-        if (!groups.isRetired(groupSlot)) {
-            changeEntry(owner, groupSlot, heldDifference, boughtDifference, boughtDifference != 0);
+    /** @param markedKeys receives what the caller must pass to {@link #takeChangedKeys} */
+    void addCounts(long owner, int groupSlot, int heldDifference, int boughtDifference, LongStack markedKeys) {
+        if (!groups.isRetired(groupSlot) && changeEntry(owner, groupSlot, heldDifference, boughtDifference, boughtDifference != 0)) {
+            markedKeys.pushValue(owner);
+            markedKeys.pushValue(groupSlot);
         }
     }
 
-    private void changeEntry(long owner, int groupSlot, int heldDifference, int boughtDifference, boolean marks) {
-        int partition = getPartition(owner);
-        long[] segment = ensureCapacity(partition);
+    void takeChangedKeys(LongStack markedKeys) {
+        markedKeys.moveValues(changedKeys, markedKeys.getSize());
+    }
+
+    /** Returns whether it has added a mark. */
+    private boolean changeEntry(long owner, int groupSlot, int heldDifference, int boughtDifference, boolean marks) {
+        long[] segment = ensureCapacity(getSegmentIndex(owner));
         int position = findPosition(segment, owner, groupSlot);
         long value = Parity.getLong(segment, position + 1);
         long heldCount = getHeldCount(value) + (long) heldDifference;
@@ -79,14 +90,11 @@ final class LimitCounts implements RecordTable {
             throw new IllegalStateException("owner %d would have %d held and %d bought seats in limit group %d"
                     .formatted(owner, heldCount, boughtCount, groups.getId(groupSlot)));
         }
-        if (marks && (value & MARK) == 0) {
-            changedKeys.pushValue(owner);
-            changedKeys.pushValue(groupSlot);
-        }
         Parity.addLong(segment, 0, value == 0 ? 1 : 0);
         Parity.setLong(segment, position, owner);
         long mark = marks ? MARK : value & MARK;
         setValue(segment, position, (long) groupSlot << GROUP_SHIFT | mark | heldCount << COUNT_BITS | boughtCount);
+ return marks && (value & MARK) == 0;
     }
 
     /** Removes the entry if it has no count and no mark. */
@@ -123,7 +131,7 @@ final class LimitCounts implements RecordTable {
         return (int) (value >>> GROUP_SHIFT);
     }
 
-    private int getPartition(long owner) {
+    private int getSegmentIndex(long owner) {
         return CatalogKeys.hashId(owner) & (segments.length - 1);
     }
 
@@ -153,7 +161,12 @@ final class LimitCounts implements RecordTable {
 
     /** Drops the counts of retired groups. They need no tombstones: after a restore, they are dropped again. */
     void removeRetiredCounts(int partition) {
-        long[] segment = segments[partition];
+        for (int index = partition; index < segments.length; index += partitionCount) {
+            removeRetiredCounts(segments[index]);
+        }
+    }
+
+    private void removeRetiredCounts(long[] segment) {
         for (int position = HEADER_WORDS; position < segment.length; position += 2) {
             while (segment[position + 1] != 0
                     && groups.isRetired(getGroupSlot(Parity.getLong(segment, position + 1)))) {
@@ -162,21 +175,23 @@ final class LimitCounts implements RecordTable {
         }
     }
 
-    void splitSegments(int segmentCount) {
+    void growSegments(TableSizes sizes) {
+ partitionCount = sizes.countPartitionCount();
+ int segmentCount = sizes.segmentCount();
         long[][] oldSegments = segments;
         if (segmentCount == oldSegments.length) {
             return;
         }
         segments = new long[segmentCount][];
         clearSegments();
-        for (int partition = 0; partition < oldSegments.length; partition++) {
-            long[] oldSegment = oldSegments[partition];
+        for (int index = 0; index < oldSegments.length; index++) {
+            long[] oldSegment = oldSegments[index];
             // The heap need not hold both tables.
-            oldSegments[partition] = new long[0];
+            oldSegments[index] = new long[0];
             for (int position = HEADER_WORDS; position < oldSegment.length; position += 2) {
                 long owner = Parity.getLong(oldSegment, position);
                 if (owner != 0) {
-                    long[] segment = ensureCapacity(getPartition(owner));
+                    long[] segment = ensureCapacity(getSegmentIndex(owner));
                     copyEntry(oldSegment, position, segment);
                     Parity.addLong(segment, 0, 1);
                 }
@@ -191,45 +206,50 @@ final class LimitCounts implements RecordTable {
     }
 
     /** Returns a segment with a capacity for one more entry. */
-    private long[] ensureCapacity(int partition) {
-        long[] segment = segments[partition];
-        return Segments.isFull(Parity.getLong(segment, 0), getCapacity(segment), partition)
-                ? growSegment(partition)
+    private long[] ensureCapacity(int segmentIndex) {
+        long[] segment = segments[segmentIndex];
+        return Segments.isFull(Parity.getLong(segment, 0), getCapacity(segment), segmentIndex)
+                ? growSegment(segmentIndex)
                 : segment;
     }
 
-    private long[] growSegment(int partition) {
-        long[] oldSegment = segments[partition];
-        long[] segment = new long[HEADER_WORDS + 4 * getCapacity(oldSegment)];
+    private long[] growSegment(int segmentIndex) {
+        long[] oldSegment = segments[segmentIndex];
+        long[] segment = new long[HEADER_WORDS + 2 * Math.max(MIN_CAPACITY, 2 * getCapacity(oldSegment))];
         segment[0] = oldSegment[0];
         for (int oldPosition = HEADER_WORDS; oldPosition < oldSegment.length; oldPosition += 2) {
             if (oldSegment[oldPosition] != 0) {
                 copyEntry(oldSegment, oldPosition, segment);
             }
         }
-        segments[partition] = segment;
+        segments[segmentIndex] = segment;
         allocatedBytes.add((long) Long.BYTES * (segment.length - oldSegment.length));
         return segment;
     }
 
     @Override
     public int getPartitionCount() {
-        return segments.length;
+ return partitionCount;
     }
 
     @Override
     public void writePartition(int partition, BlockSink sink) {
-        long[] segment = segments[partition];
-        for (int position = HEADER_WORDS; position < segment.length; position += 2) {
-            long value = Parity.getLong(segment, position + 1);
-            if (getBoughtCount(value) > 0 && !groups.isRetired(getGroupSlot(value))) {
-                writeRecord(sink, Parity.getLong(segment, position), value);
-            }
+        for (int index = partition; index < segments.length; index += partitionCount) {
+            writeSegment(segments[index], sink);
         }
         blocks.flushBlocks(sink);
     }
 
-    private void writeRecord(BlockSink sink, long owner, long value) {
+    private void writeSegment(long[] segment, BlockSink sink) {
+        for (int position = HEADER_WORDS; position < segment.length; position += 2) {
+            long value = Parity.getLong(segment, position + 1);
+            if (getBoughtCount(value) > 0 && !groups.isRetired(getGroupSlot(value))) {
+                writeRecord(sink, Parity.getLong(segment, position), value);
+}
+}
+}
+
+ private void writeRecord(BlockSink sink, long owner, long value) {
         ByteWriter output = blocks.startRecord(Segments.getShard(CatalogKeys.hashId(owner)), sink);
         output.writeVarint(owner);
         output.writeSignedVarint(groups.getId(getGroupSlot(value)));
@@ -252,7 +272,7 @@ final class LimitCounts implements RecordTable {
 
     /** Returns the entry's value, or 0 if it was dropped with its group. */
     private long clearMark(long owner, int groupSlot) {
-        long[] segment = segments[getPartition(owner)];
+        long[] segment = segments[getSegmentIndex(owner)];
         int position = findPosition(segment, owner, groupSlot);
         long value = Parity.getLong(segment, position + 1);
         if (value != 0) {
@@ -276,7 +296,7 @@ final class LimitCounts implements RecordTable {
     }
 
     private void clearSegments() {
-        Arrays.setAll(segments, _ -> new long[HEADER_WORDS + 2 * MIN_CAPACITY]);
+        Arrays.fill(segments, emptySegment);
         allocatedBytes.reset();
     }
 

@@ -35,6 +35,19 @@ final class LongStack {
         return Parity.getLong(words, --size);
     }
 
+    /** Moves the top {@code count} values to {@code target}, in the same order. */
+    void moveValues(LongStack target, int count) {
+        if (count == 0) {
+            return;
+        }
+        if (target.words.length < target.size + count) {
+            target.words = Arrays.copyOf(target.words, Math.max(target.size + count, 2 * target.words.length));
+        }
+        size -= count;
+        System.arraycopy(words, size, target.words, target.size, count);
+        target.size += count;
+    }
+
     /** Returns the value below {@code depth} others. */
     long peekValue(int depth) {
         return Parity.getLong(words, size - 1 - depth);

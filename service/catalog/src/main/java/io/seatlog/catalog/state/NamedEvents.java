@@ -9,18 +9,22 @@ final class NamedEvents {
     private final EventTable table;
     private final Occupancy occupancy;
     private final List<Event> events = new ArrayList<>();
-    private long namingNumber;
+    
+/** No other lane has the same. */
+ private long namingNumber;
+
     private long timeMs;
     private long firstUnknownId;
 
-    NamedEvents(EventTable table, Occupancy occupancy) {
+    NamedEvents(EventTable table, Occupancy occupancy, int laneIndex) {
+ namingNumber = laneIndex;
         this.table = table;
         this.occupancy = occupancy;
     }
 
     void startCommand(long timestampMs) {
         events.clear();
-        namingNumber++;
+        namingNumber += Lane.COUNT;
         timeMs = timestampMs;
         firstUnknownId = 0;
     }

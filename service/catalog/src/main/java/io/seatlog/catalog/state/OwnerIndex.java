@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Carts by owner and ID. Each hash bucket is the root of a treap through the carts' own cells, so a typical owner costs one bucket,
- * and one with a million carts a logarithmic search. Threads may add carts concurrently if their {@link #getPageIndex} differs.
+ * and one with a million carts a logarithmic search. Threads may change it concurrently for owners of different shards.
  */
 final class OwnerIndex {
     private static final int MAX_PAGE_BUCKETS = 1 << 17;
@@ -41,27 +41,42 @@ final class OwnerIndex {
         return (ownerHash >>> pageShift) & (pages.length - 1);
     }
 
+    /** Hashes that differ modulo this count share no word. */
+    int getShardCount() {
+        return 1 << (pageShift - 1);
+    }
+
     private int getWordIndex(int ownerHash) {
-        return (ownerHash & ((1 << pageShift) - 1)) >>> 1;
+        return ownerHash & (getShardCount() - 1);
+    }
+
+    private int getRootShift(int ownerHash) {
+        return (ownerHash >>> (pageShift - 1) & 1) * Integer.SIZE;
     }
 
     int getRoot(int ownerHash) {
         long[] page = pages[getPageIndex(ownerHash)];
         return page == NO_PAGE
                 ? 0
-                : Parity.decodeInt((int) (page[getWordIndex(ownerHash)] >>> ((ownerHash & 1) * Integer.SIZE)));
+                : Parity.decodeInt((int) (page[getWordIndex(ownerHash)] >>> getRootShift(ownerHash)));
     }
 
     private void setRoot(int ownerHash, int slot) {
         long[] page = pages[getPageIndex(ownerHash)];
         if (page == NO_PAGE) {
-            page = new long[1 << (pageShift - 1)];
-            pages[getPageIndex(ownerHash)] = page;
-            allocatedBytes.add((long) Long.BYTES * page.length);
-        }
-        int index = getWordIndex(ownerHash);
-        int shift = (ownerHash & 1) * Integer.SIZE;
+            page = getOrCreatePage(getPageIndex(ownerHash));
+}
+int index = getWordIndex(ownerHash);
+        int shift = getRootShift(ownerHash);
         page[index] = (page[index] & ~(0xFFFFFFFFL << shift)) | Integer.toUnsignedLong(Parity.encodeInt(slot)) << shift;
+    }
+
+    private synchronized long[] getOrCreatePage(int pageIndex) {
+        if (pages[pageIndex] == NO_PAGE) {
+            pages[pageIndex] = new long[getShardCount()];
+            allocatedBytes.add((long) Long.BYTES * getShardCount());
+        }
+        return pages[pageIndex];
     }
 
     /** Requires that the cart's links are 0. */

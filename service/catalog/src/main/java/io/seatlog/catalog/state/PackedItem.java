@@ -13,9 +13,6 @@ final class PackedItem {
     /** The item of a sold or refunded cart was scanned. */
     static final long SCANNED = 2;
 
-    /** The item of a held cart has expired in its event, and its seats are free. Never saved: the event's time implies it. */
-    static final long RECLAIMED = 2;
-
     private PackedItem() {}
 
     static long packItem(int eventSlot, int offset, int count, int pool) {

@@ -27,6 +27,7 @@ final class Prefetcher {
 
     private final CatalogTables tables;
     private final CartStore store;
+ private final LaneWriter writer;
     private final PrefetchList list = new PrefetchList();
     private final EventPrefetcher eventPrefetcher;
 
@@ -44,7 +45,8 @@ final class Prefetcher {
     private final int[] cartIndexes = new int[CAPACITY];
     private int itemCount;
 
-    Prefetcher(CatalogTables tables) {
+    Prefetcher(CatalogTables tables, LaneWriter writer) {
+ this.writer = writer;
         this.tables = tables;
         store = tables.carts.store;
         eventPrefetcher = new EventPrefetcher(tables.events, list);
@@ -144,7 +146,7 @@ final class Prefetcher {
         for (int index = 0; index < itemCount; index++) {
             tables.events.prefetchSlot(list, eventIds[index]);
         }
-        store.cells.prefetchFreeCells(list, store.freeSlots, newCartCount);
+        store.cells.prefetchFreeCells(list, writer.getFreeSlots(), newCartCount);
         list.loadWords();
     }
 
@@ -171,13 +173,14 @@ final class Prefetcher {
             eventSlots[index] = eventSlot;
             int cartSlot = cartSlots[cartIndexes[index]];
             boolean isSale = (cartFlags[cartIndexes[index]] & USES_SOLD_INDEX) != 0;
-            if (sections[index] != STORED_ITEM) {
-                eventPrefetcher.addItem(eventSlot, sections[index], firstSeats[index], isSale);
+            int cartHash = cartHashes[cartIndexes[index]];
+ if (sections[index] != STORED_ITEM) {
+                eventPrefetcher.addItem(eventSlot, sections[index], firstSeats[index], isSale, cartHash);
             } else if (cartSlot == 0) {
-                eventPrefetcher.addOffset(eventSlot, 0, false);
+                eventPrefetcher.addOffset(eventSlot, 0, false, cartHash);
             } else {
                 store.cells.prefetchExtension(list, cartSlot);
-                eventPrefetcher.addOffset(eventSlot, PackedItem.getOffset(store.cells.peekFirstItem(cartSlot)), isSale);
+                eventPrefetcher.addOffset(eventSlot, PackedItem.getOffset(store.cells.peekFirstItem(cartSlot)), isSale, cartHash);
             }
         }
         eventPrefetcher.prefetchEvents();

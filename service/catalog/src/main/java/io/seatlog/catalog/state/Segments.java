@@ -2,7 +2,8 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CatalogKeys;
 
-/** What the hash tables with linear probing share. Each consists of segments that grow separately, so that no rehash takes long. */
+/** What the hash tables with linear probing share. Each consists of segments that grow separately, so that no rehash takes long and
+ * each {@link Lane} can change its own. */
 final class Segments {
     /** The shards of a checkpoint. A table has at least as many segments, so that each belongs to one restoring thread. */
     static final int SHARD_COUNT = 16;

@@ -23,10 +23,8 @@ final class TicketLimits {
             .thenComparingLong(ExpiredHold::createdAtMs);
 
     private final CatalogTables tables;
+ private final LaneWriter writer;
     private final Cart otherCart = new Cart();
-
-    /** The latest deadline of each owner's credited carts. An entry goes with its cart, below the watermark. */
-    private final Map<Long, Long> ownerTimes = new HashMap<>();
 
     // The net demand of the current command, per group.
     private int[] groupSlots = new int[4];
@@ -36,36 +34,29 @@ final class TicketLimits {
     /** Whether {@link #findExceededGroup} has counted on expired holds. */
     private boolean needsCredit;
 
-    TicketLimits(CatalogTables tables) {
+    TicketLimits(CatalogTables tables, LaneWriter writer) {
+ this.writer = writer;
         this.tables = tables;
     }
 
     /** Returns the least effective time of the owner's commands. */
     long getOwnerTimeMs(long owner) {
         tables.reportOwnerAccess(owner);
-        return ownerTimes.isEmpty() ? 0 : Parity.decodeLong(ownerTimes.getOrDefault(owner, 0L));
-    }
+        return tables.ownerTimes.getTimeMs(owner);
+}
 
-    private void raiseOwnerTime(Cart creditedCart) {
-        ownerTimes.merge(creditedCart.owner, Parity.encodeLong(creditedCart.deadlineMs), Math::max);
-    }
-
-    void restoreHold(Cart cart) {
+void restoreHold(Cart cart) {
         if (cart.isCredited) {
-            raiseOwnerTime(cart);
+            tables.ownerTimes.raiseTime(cart.owner, cart.deadlineMs);
         }
         chargeCart(cart, 1);
     }
 
     void dropHold(Cart cart) {
         if (cart.isCredited) {
-            ownerTimes.remove(cart.owner, Parity.encodeLong(cart.deadlineMs));
+            tables.ownerTimes.removeTime(cart.owner, cart.deadlineMs);
         }
         chargeCart(cart, -1);
-    }
-
-    void clearOwnerTimes() {
-        ownerTimes.clear();
     }
 
     void clearDemand() {
@@ -117,9 +108,8 @@ final class TicketLimits {
                 for (ExpiredHold hold : listExpiredHolds(owner, nowMs)) {
                     if (computeExcess(owner, index) > 0 && loadCharge(hold, groupSlots[index]) > 0) {
                         chargeCart(otherCart, -1);
-                        otherCart.isCredited = true;
-                        raiseOwnerTime(otherCart);
-                        tables.carts.saveCart(otherCart);
+                        tables.ownerTimes.raiseTime(owner, otherCart.deadlineMs);
+ writer.creditCart(otherCart);
                     }
                 }
             }
@@ -153,7 +143,7 @@ final class TicketLimits {
         int seatCount = 0;
         for (int index = 0; index < otherCart.itemCount; index++) {
             long item = otherCart.items[index];
-            seatCount += tables.events.getItemEvent(item).getGroupSlot() == groupSlot ? PackedItem.getCount(item) : 0;
+            seatCount += tables.events.peekItemEvent(item).getGroupSlot() == groupSlot ? PackedItem.getCount(item) : 0;
         }
         return seatCount;
     }
@@ -170,8 +160,8 @@ final class TicketLimits {
         if (PackedItem.hasFlag(item, PackedItem.CHARGED)) {
             tables.reportOwnerAccess(owner);
             int seatCount = PackedItem.getCount(item);
-            int groupSlot = tables.events.getItemEvent(item).getGroupSlot();
-            tables.counts.addCounts(owner, groupSlot, heldSign * seatCount, boughtSign * seatCount);
+            int groupSlot = tables.events.peekItemEvent(item).getGroupSlot();
+            writer.addCounts(owner, groupSlot, heldSign * seatCount, boughtSign * seatCount);
         }
     }
 }

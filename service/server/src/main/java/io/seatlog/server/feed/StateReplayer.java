@@ -55,9 +55,10 @@ public final class StateReplayer {
     public StateReplayer(Inventory inventory, long retryWindowMillis, long watermarkMicros, List<byte[]> parts) {
         this.inventory = inventory;
         cursorMicros = watermarkMicros;
-        applier = new CommandApplier(inventory, retryWindowMillis * 1000);
-        applier.restoreSnapshot(parts);
         inventory.setResultSource(this::takeRecordedResult);
+ applier = new CommandApplier(inventory, retryWindowMillis * 1000);
+        applier.restoreSnapshot(parts);
+        
         // The voters have checked each change against the capacity, which may have grown since the backup.
         inventory.getCatalog().setCapacity(Long.MAX_VALUE / 2);
     }
@@ -114,20 +115,16 @@ public final class StateReplayer {
         }
         windowCommands.add(CommandCodec.readPayload(change.readPayload()));
         windowResults.add((CatalogResult.Success) ResultCodec.readResult(change.readResult()));
-        if (windowCommands.size() == Catalog.PREFETCH_COMMAND_COUNT) {
+        if (windowCommands.size() == Catalog.REPLAY_WINDOW_SIZE) {
             replayCatalogWindow();
         }
     }
 
     private void replayCatalogWindow() {
-        Catalog catalog = inventory.getCatalog();
-        catalog.prefetchCommands(windowCommands);
-        for (int index = 0; index < windowCommands.size(); index++) {
-            catalog.replayChange(windowCommands.get(index), windowResults.get(index));
-        }
-        // A young list needs no work of the collector's write barrier.
-        windowCommands = new ArrayList<>(Catalog.PREFETCH_COMMAND_COUNT);
-        windowResults = new ArrayList<>(Catalog.PREFETCH_COMMAND_COUNT);
+        inventory.getCatalog().replayChanges(windowCommands, windowResults);
+// A young list needs no work of the collector's write barrier.
+        windowCommands = new ArrayList<>(Catalog.REPLAY_WINDOW_SIZE);
+        windowResults = new ArrayList<>(Catalog.REPLAY_WINDOW_SIZE);
     }
 
     /** The table recognizes a request by the bytes of its command, so they are those that the replica executed. */

@@ -1,5 +1,10 @@
 package io.seatlog.bench.workload;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletableFuture;
+import io.seatlog.command.NewCommands;
+import io.seatlog.command.BatchProcessor;
 import com.google.common.collect.Lists;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.ImportCarts;
@@ -21,7 +26,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Measures the catalog alone under the platform workload: its heap, its CPU time per command with the cleanup and the checkpoints,
+ * Measures the catalog alone under the platform workload: its heap, the time per command of each step, the cleanup and the checkpoints,
  * and the time of a restore.
  *
  * <p>Arguments: the number of events, and the seconds of load at 600,000 commands/s. See journal/catalog-executor.md.
@@ -34,10 +39,18 @@ final class CatalogBenchmark {
 
     private final Catalog catalog;
     private final RecordChunks chunks;
+    private final BatchProcessor processor;
+
+    /** Stands for the applier's helpers, so that commands and results cross between cores as they do in a replica. */
+    private final ExecutorService helper = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("helper").factory());
+
+    private long helperNanos;
+    private long cleanupNanos;
     private int nextPartition;
 
     private CatalogBenchmark(Catalog catalog) {
         this.catalog = catalog;
+ processor = catalog.createBatchProcessor();
         chunks = new RecordChunks(catalog.getRecordTables());
     }
 
@@ -75,9 +88,9 @@ final class CatalogBenchmark {
                 (System.nanoTime() - capturedNanos) / 1e9);
     }
 
-    /** Returns the CPU time of the imports. */
+    /** Returns the time of the imports. */
     private long loadCatalog(PlatformCatalog platform) {
-        long cpuNanos = 0;
+        long executionNanos = 0;
         for (int rank = 0; rank < platform.getEventCount(); rank++) {
             int eventRank = rank;
             catalog.executeCommand(platform.createEvent(rank), START_MILLIS, 0);
@@ -87,55 +100,69 @@ final class CatalogBenchmark {
             for (List<SoldCart> part : Lists.partition(carts, CatalogLimits.MAX_IMPORT_CARTS)) {
                 var builder = new BatchBuilder();
                 addCommand(builder, new ImportCarts(part), new CatalogKeys(), new ByteWriter(64));
-                cpuNanos +=
-                        executeBatch(new BatchReader().load(builder.build()), START_MILLIS * 1000, new ByteWriter(64));
+                executionNanos +=
+                        executeBatch(new BatchReader().load(builder.build()), START_MILLIS * 1000);
             }
             if (rank % 1_000 == 0 || rank == platform.getEventCount() - 1) {
                 catalog.discardChanges();
             }
         }
-        return cpuNanos;
+        return executionNanos;
     }
 
     private void runLoad(PlatformWorkload workload) {
         Workload.Arrivals arrivals = workload.openArrivals(0);
         var reader = new BatchReader();
-        var results = new ByteWriter(64);
-        long cpuNanos = 0;
+        helperNanos = 0;
+ cleanupNanos = 0;
+ long laneNanos = readLaneCpuNanos();
+        long executionNanos = 0;
         long commandCount = 0;
         long checkpointMicros = CHECKPOINT_MICROS;
         for (Batch batch = takeBatch(workload, arrivals);
                 batch.commandCount() > 0;
                 batch = takeBatch(workload, arrivals)) {
-            cpuNanos += executeBatch(reader.load(batch), START_MILLIS * 1000 + arrivals.getOffsetMicros(), results);
+            executionNanos += executeBatch(reader.load(batch), START_MILLIS * 1000 + arrivals.getOffsetMicros());
             commandCount += batch.commandCount();
             if (arrivals.getOffsetMicros() >= checkpointMicros) {
-                long startNanos = readCpuNanos();
+                long startNanos = System.nanoTime();
                 long byteCount = writeCheckpoint();
                 System.out.printf(
-                        "%3d s: %d ns per command, and %d ns and %d bytes for checkpoints%n",
-                        checkpointMicros / 1_000_000,
-                        cpuNanos / commandCount,
-                        (readCpuNanos() - startNanos) / commandCount,
-                        byteCount / commandCount);
-                cpuNanos = 0;
+                        "%3d s, ns per command: execution %d, cleanup %d, checkpoints %d (%d bytes); other threads: lanes %d, codecs %d%n",
+ checkpointMicros / 1_000_000, executionNanos / commandCount, cleanupNanos / commandCount,
+                        (System.nanoTime() - startNanos) / commandCount,
+                        byteCount / commandCount, (readLaneCpuNanos() - laneNanos) / commandCount, helperNanos / commandCount);
+ laneNanos = readLaneCpuNanos();
+ helperNanos = 0;
+ cleanupNanos = 0;
+                executionNanos = 0;
                 commandCount = 0;
                 checkpointMicros += CHECKPOINT_MICROS;
             }
         }
     }
 
-    /** Returns the CPU time. */
-    private long executeBatch(BatchReader reader, long timestampMicros, ByteWriter results) {
-        int[] indexes = IntStream.range(0, reader.getBatch().commandCount()).toArray();
-        results.truncate(0);
-        long startNanos = readCpuNanos();
-        catalog.prefetchCommands(reader, indexes);
-        for (int index : indexes) {
-            catalog.execute(reader.moveTo(index), timestampMicros, results);
-        }
+    /** Returns the duration of the execution. */
+    private long executeBatch(BatchReader reader, long timestampMicros) {
+        var commands = new NewCommands(reader);
+        int count = reader.getBatch().commandCount();
+        commands.selectCommands(IntStream.range(0, count).toArray(), count, timestampMicros);
+        runOnHelper(() -> processor.prepareCommands(commands));
+        long startNanos = System.nanoTime();
+        processor.executeCommands(commands);
+        long executedNanos = System.nanoTime();
         catalog.onWatermarkAdvanced(timestampMicros);
-        return readCpuNanos() - startNanos;
+        cleanupNanos += System.nanoTime() - executedNanos;
+        runOnHelper(() -> processor.encodeResults(commands));
+        return executedNanos - startNanos;
+    }
+
+    private void runOnHelper(Runnable step) {
+        CompletableFuture.runAsync(() -> {
+            long startNanos = System.nanoTime();
+            step.run();
+            helperNanos += System.nanoTime() - startNanos;
+        }, helper).join();
     }
 
     /** Writes the changes, and as many bytes of partitions, like a replica. Returns the size of both. */
@@ -176,8 +203,8 @@ final class CatalogBenchmark {
         return builder.build();
     }
 
-    private static long readCpuNanos() {
-        return THREADS.getCurrentThreadCpuTime();
+    private static long readLaneCpuNanos() {
+        return Thread.getAllStackTraces().keySet().stream().filter(thread -> thread.getName().startsWith("catalog-lane")).mapToLong(thread -> THREADS.getThreadCpuTime(thread.threadId())).sum();
     }
 
     private static long measureHeap() {

@@ -1,0 +1,84 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.catalog.CatalogLimits;
+import io.seatlog.catalog.CatalogResult.Failure;
+import io.seatlog.catalog.CatalogStatus;
+import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.ResultCodec;
+import io.seatlog.command.BatchProcessor;
+import io.seatlog.command.Command;
+import io.seatlog.command.NewCommands;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes and schedules a batch before the catalog executes it, and encodes the results afterwards. */
+final class CatalogProcessor implements BatchProcessor {
+    static final Failure INVALID = new Failure(CatalogStatus.INVALID);
+
+    private final Catalog catalog;
+    private final CatalogKeys keys = new CatalogKeys();
+    private final BitSet invalidPositions = new BitSet();
+    private @Nullable ScheduledCommands scheduled;
+
+    CatalogProcessor(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** Returns null unless the payload is valid, and the command has exactly its keys, which it leaves in {@code keys}. */
+    static @Nullable CatalogCommand decodeCommand(Command command, CatalogKeys keys) {
+        CatalogCommand decoded;
+        try {
+            decoded = CommandCodec.readPayload(command.readPayload());
+        } catch (IllegalArgumentException _) {
+            return null;
+        }
+        boolean hasKeys = keys.load(decoded).getCount() == command.getKeyCount();
+        for (int index = 0; hasKeys && index < keys.getCount(); index++) {
+            hasKeys = keys.getArray()[index] == command.getKey(index);
+        }
+        return hasKeys ? decoded : null;
+    }
+
+    static long clampTime(long timeMs) {
+        return Math.clamp(timeMs, 0, CatalogLimits.MAX_TIME_MS);
+    }
+
+    @Override
+    public void prepareCommands(NewCommands commands) {
+        ScheduledCommands schedule = catalog.createSchedule(commands.getCount());
+        long timestampMs = clampTime(commands.getTimestampMicros() / 1000);
+        invalidPositions.clear();
+        for (int position = 0; position < commands.getCount(); position++) {
+            Command command = commands.moveTo(position);
+            CatalogCommand decoded = decodeCommand(command, keys);
+            if (decoded == null) {
+                invalidPositions.set(position);
+            } else {
+                schedule.addCommand(decoded, keys, timestampMs, clampTime(command.getStartMillis(timestampMs)));
+            }
+        }
+        schedule.endWindow();
+        scheduled = schedule;
+    }
+
+    @Override
+    public void executeCommands(NewCommands commands) {
+        catalog.executeSchedule(Objects.requireNonNull(scheduled));
+    }
+
+    @Override
+    public void encodeResults(NewCommands commands) {
+        ScheduledCommands schedule = Objects.requireNonNull(scheduled);
+        int validCount = 0;
+        for (int position = 0; position < commands.getCount(); position++) {
+            ResultCodec.writeResult(
+                    commands.getResultWriter(),
+                    invalidPositions.get(position) ? INVALID : schedule.getResultAt(validCount++));
+            commands.endResult();
+        }
+        scheduled = null;
+    }
+}

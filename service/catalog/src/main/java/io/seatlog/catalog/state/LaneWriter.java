@@ -1,0 +1,78 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.catalog.state.CartCells.FreeSlots;
+
+/**
+ * One {@link Lane}'s share of the state that no key guards: free slots, change marks and the queue of the cleanup. The methods that name the
+ * tables' own slots and marks run while no lane does.
+ */
+final class LaneWriter {
+    final RemovalQueue removalQueue = new RemovalQueue();
+
+    private final CatalogTables tables;
+
+    /** The first lane takes slots from the store itself. */
+    private final boolean hasOwnSlots;
+
+    private final FreeSlots ownSlots = new FreeSlots();
+    private final LongStack changedCarts = new LongStack();
+    private final LongStack changedEvents = new LongStack();
+    private final LongStack changedDefinitions = new LongStack();
+    private final LongStack changedCounts = new LongStack();
+
+    LaneWriter(CatalogTables tables, boolean hasOwnSlots) {
+        this.tables = tables;
+        this.hasOwnSlots = hasOwnSlots;
+    }
+
+    /** Takes all slots that the next commands can need, so that no cart's slot depends on the timing of the lanes. */
+    void reserveSlots(int cellCount, int extensionCount) {
+        if (hasOwnSlots) {
+            CartStore store = tables.carts.store;
+            store.cells.reserveSlots(store.freeSlots, ownSlots, cellCount, extensionCount);
+        }
+    }
+
+    FreeSlots getFreeSlots() {
+        return hasOwnSlots ? ownSlots : tables.carts.store.freeSlots;
+    }
+
+    void saveCart(Cart cart) {
+        tables.carts.store.storeCart(cart, getFreeSlots());
+        changedCarts.pushValue(cart.slot);
+    }
+
+    /** Needs only the owner's key. */
+    void creditCart(Cart cart) {
+        cart.isCredited = true;
+        tables.carts.store.cells.storeCredit(cart);
+        changedCarts.pushValue(cart.slot);
+    }
+
+    void markStatus(Event event) {
+        changedEvents.pushValue(event.getSlot());
+    }
+
+    void markDefinition(Event event) {
+        changedDefinitions.pushValue(event.getSlot());
+    }
+
+    void addCounts(long owner, int groupSlot, int heldDifference, int boughtDifference) {
+        tables.counts.addCounts(owner, groupSlot, heldDifference, boughtDifference, changedCounts);
+    }
+
+    /** Passes the marks and the unused slots to the tables. */
+    void publishChanges() {
+        while (!changedCarts.isEmpty()) {
+            tables.carts.markCart((int) changedCarts.popValue());
+        }
+        while (!changedEvents.isEmpty()) {
+            tables.events.markStatus((int) changedEvents.popValue());
+        }
+        while (!changedDefinitions.isEmpty()) {
+            tables.events.markDefinition((int) changedDefinitions.popValue());
+        }
+        tables.counts.takeChangedKeys(changedCounts);
+        ownSlots.moveSlots(tables.carts.store.freeSlots);
+    }
+}

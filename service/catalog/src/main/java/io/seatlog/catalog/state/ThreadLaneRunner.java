@@ -1,0 +1,93 @@
+package io.seatlog.catalog.state;
+
+import com.google.common.base.Throwables;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the first lane on the calling thread, and then each that no helper thread has started, so a late helper delays nothing. */
+final class ThreadLaneRunner implements LaneRunner {
+    /** With fewer cores, helpers would only displace the other stages. */
+    private static final int CORES_PER_HELPER = 2;
+
+    private static final int HELPER_COUNT =
+            Math.min(Lane.COUNT - 1, Runtime.getRuntime().availableProcessors() / CORES_PER_HELPER);
+
+    /** Starts its threads at their first task. */
+    private static final Executor HELPERS = Executors.newFixedThreadPool(
+            Math.max(1, HELPER_COUNT),
+            Thread.ofPlatform().daemon().name("catalog-lane-", 1).factory());
+
+    /** About the time that parking and waking would take. */
+    private static final long MAX_SPIN_NANOS = 50_000;
+
+    @Override
+    public void runLanes(int laneCount, IntConsumer lane) {
+        var window = new RunningWindow(laneCount, lane);
+        window.startHelper(Math.min(HELPER_COUNT, laneCount - 1));
+        window.runLane(0);
+        window.runUnclaimedLanes();
+        window.awaitLanes();
+    }
+
+    private static final class RunningWindow {
+        private final Thread caller = Thread.currentThread();
+        private final int laneCount;
+        private final IntConsumer lane;
+        private final AtomicInteger nextLane = new AtomicInteger(1);
+        private final AtomicInteger unfinishedCount;
+        private volatile @Nullable Throwable failure;
+
+        RunningWindow(int laneCount, IntConsumer lane) {
+            this.laneCount = laneCount;
+            this.lane = lane;
+            unfinishedCount = new AtomicInteger(laneCount);
+        }
+
+        /** Each helper wakes the next, since the caller has the longest lane. */
+        void startHelper(int helperCount) {
+            if (helperCount > 0 && nextLane.get() < laneCount) {
+                HELPERS.execute(() -> {
+                    startHelper(helperCount - 1);
+                    runUnclaimedLanes();
+                });
+            }
+        }
+
+        void runUnclaimedLanes() {
+            for (int index; (index = nextLane.getAndIncrement()) < laneCount; ) {
+                runLane(index);
+            }
+        }
+
+        @SuppressWarnings("ReferenceEquality")
+        void runLane(int index) {
+            try {
+                lane.accept(index);
+            } catch (RuntimeException | Error cause) {
+                failure = cause;
+            }
+            if (unfinishedCount.decrementAndGet() == 0 && Thread.currentThread() != caller) {
+                LockSupport.unpark(caller);
+            }
+        }
+
+        void awaitLanes() {
+            long startNanos = System.nanoTime();
+            while (unfinishedCount.get() > 0) {
+                if (System.nanoTime() - startNanos < MAX_SPIN_NANOS) {
+                    Thread.onSpinWait();
+                } else {
+                    LockSupport.park(this);
+                }
+            }
+            Throwable cause = failure;
+            if (cause != null) {
+                Throwables.throwIfUnchecked(cause);
+            }
+        }
+    }
+}
