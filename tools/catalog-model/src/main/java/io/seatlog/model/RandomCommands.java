@@ -46,17 +46,17 @@ public final class RandomCommands {
 
     private static final int LIVE_EVENT_COUNT = 4;
     private static final long EVENTS_PER_STREAM = 3_000;
- private static final int OWNERS_PER_STREAM = 25;
- private static final int RECENT_COUNT = 12;
+    private static final int OWNERS_PER_STREAM = 25;
+    private static final int RECENT_COUNT = 12;
     private static final int MAX_HISTORY_SIZE = 200;
 
     private record KnownCart(long cartId, long owner, List<Long> events, long version, CartState state) {}
 
     private final RandomGenerator random;
     private final int streamIndex;
- private final int streamCount;
- private final long eventOffset;
- private final int ownerCount;
+    private final int streamCount;
+    private final long eventOffset;
+    private final int ownerCount;
     private final long maxTtlMs;
     private final List<KnownCart> carts = new ArrayList<>();
     private final List<CatalogCommand> history = new ArrayList<>();
@@ -141,12 +141,15 @@ public final class RandomCommands {
     }
 
     private long drawNewCartId() {
-        return lastCartId > 0 && isDrawn(4) ? random.nextLong(lastCartId * streamCount) + 1 : lastCartId++ * streamCount + streamIndex + 1;
+        return lastCartId > 0 && isDrawn(4)
+                ? random.nextLong(lastCartId * streamCount) + 1
+                : lastCartId++ * streamCount + streamIndex + 1;
     }
 
     private long drawEventId() {
         long offset = streamCount > 1 && isDrawn(2) ? random.nextInt(streamCount) * EVENTS_PER_STREAM : eventOffset;
- return offset + (isDrawn(3) ? random.nextLong(lastEventId + 1) + 1 : lastEventId - random.nextInt(LIVE_EVENT_COUNT));
+        return offset
+                + (isDrawn(3) ? random.nextLong(lastEventId + 1) + 1 : lastEventId - random.nextInt(LIVE_EVENT_COUNT));
     }
 
     private String drawChannel() {

@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 public record ShuffledLaneRunner(RandomGenerator random) implements LaneRunner {
     @Override
     public void runLanes(int laneCount, IntConsumer lane) {
-        List<Integer> indexes = new ArrayList<>(IntStream.range(0, laneCount).boxed().toList());
+        List<Integer> indexes =
+                new ArrayList<>(IntStream.range(0, laneCount).boxed().toList());
         Collections.shuffle(indexes, random);
         indexes.forEach(lane::accept);
     }

@@ -78,8 +78,9 @@ class CatalogLanesTest {
         var model = new CatalogModel(capacity);
         var simultaneousRunner = new SimultaneousLaneRunner();
         List<Catalog> catalogs = List.of(new Catalog(capacity), new Catalog(capacity), new Catalog(capacity));
-        catalogs.get(0).setLaneRunner((laneCount, lane) -> IntStream.range(0, laneCount)
-                .forEach(index -> lane.accept(laneCount - 1 - index)));
+        catalogs.get(0)
+                .setLaneRunner((laneCount, lane) ->
+                        IntStream.range(0, laneCount).forEach(index -> lane.accept(laneCount - 1 - index)));
         catalogs.get(1).setLaneRunner(simultaneousRunner);
         var reader = new Catalog(capacity);
         for (int batchIndex = 0; batchIndex < BATCH_COUNT; batchIndex++) {

@@ -224,7 +224,7 @@ class CatalogPropertyTest {
         Set<Long> accessedKeys = new HashSet<>();
         catalog.setAccessListeners(_ -> accessedKeys::add);
         var output = new ByteWriter(64);
-        
+
         catalog.execute(command.moveTo(0), step.timestampMs() * 1000 + 999, output);
         assertThat(output.getLength())
                 .isLessThanOrEqualTo(

@@ -1,13 +1,9 @@
 package io.seatlog.simulator;
 
-import io.seatlog.model.ShuffledLaneRunner;
-import io.seatlog.catalog.CatalogKeys;
-import java.util.function.LongConsumer;
-import java.util.Arrays;
-import java.lang.reflect.InvocationHandler;
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 
 import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogResult.CartResult;
 import io.seatlog.catalog.CatalogStatus;
@@ -21,11 +17,14 @@ import io.seatlog.model.CatalogBug;
 import io.seatlog.model.CatalogLedger;
 import io.seatlog.model.CatalogModel;
 import io.seatlog.model.RandomCommands;
+import io.seatlog.model.ShuffledLaneRunner;
 import io.seatlog.simulator.Violation.Property;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.NoSuchElementException;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.function.LongConsumer;
 
 /**
  * The catalog's part of a simulation: it draws the commands, computes their results on a model that shares no code with the
@@ -40,12 +39,12 @@ final class CatalogChecker {
     private final CatalogBug bug;
     private final Coverage coverage;
     private final SplittableRandom laneRandom;
- private long latestMillis;
+    private long latestMillis;
 
     CatalogChecker(long seed, CatalogBug bug, Coverage coverage) {
         this.bug = bug;
         this.coverage = coverage;
- laneRandom = new SplittableRandom(~seed);
+        laneRandom = new SplittableRandom(~seed);
         commands = new RandomCommands(new SplittableRandom(seed), MAX_TTL_MILLIS);
     }
 

@@ -10,9 +10,9 @@ final class CartCells {
     static final int RIGHT = 2;
 
     /** The link that holds {@link Cart#isCredited}. It changes in one write, since other lanes may be reading the cart. */
- private static final int CREDIT = 0;
+    private static final int CREDIT = 0;
 
- private static final int CART_ID = 0;
+    private static final int CART_ID = 0;
     private static final int OWNER = 1;
     private static final int FIRST_ITEM = 2;
     /** The creation time, and below it the difference to {@link Cart#keepUntilMs}. */
@@ -38,11 +38,11 @@ final class CartCells {
 
         void moveSlots(FreeSlots target) {
             cells.moveValues(target.cells, cells.getSize());
- extensions.moveValues(target.extensions, extensions.getSize());
-}
-}
+            extensions.moveValues(target.extensions, extensions.getSize());
+        }
+    }
 
-CartCells(int pageShift) {
+    CartCells(int pageShift) {
         cells = new CellPool(VERSION + 1, pageShift);
         extensions = new CellPool(EXTENSION_ITEMS, pageShift);
     }
@@ -132,10 +132,8 @@ CartCells(int pageShift) {
         page[offset + OWNER] = cart.owner;
         page[offset + FIRST_ITEM] = cart.items[0];
         page[offset + TIMES] = cart.createdAtMs << KEEP_BITS | (cart.keepUntilMs - cart.createdAtMs);
-        page[offset + STATUS] = cart.deadlineMs << DEADLINE_SHIFT
-                | (long) cart.itemCount << 4
-                
-                | cart.state.ordinal();
+        page[offset + STATUS] = cart.deadlineMs << DEADLINE_SHIFT | (long) cart.itemCount << 4 | cart.state.ordinal();
+
         page[offset + VERSION] =
                 cart.version << Integer.SIZE | (cart.itemCount > 1 ? writeExtensions(cart, freeSlots) : 0);
         cells.sealCell(cart.slot);

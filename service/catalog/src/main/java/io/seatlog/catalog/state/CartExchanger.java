@@ -16,11 +16,12 @@ final class CartExchanger {
     private final Occupancy occupancy;
     private final TicketLimits limits;
     private final Allocator allocator;
- private final LaneWriter writer;
+    private final LaneWriter writer;
     private final Cart newCart = new Cart();
 
-    CartExchanger(CatalogTables tables, Occupancy occupancy, TicketLimits limits, Allocator allocator, LaneWriter writer) {
- this.writer = writer;
+    CartExchanger(
+            CatalogTables tables, Occupancy occupancy, TicketLimits limits, Allocator allocator, LaneWriter writer) {
+        this.writer = writer;
         this.tables = tables;
         this.occupancy = occupancy;
         this.limits = limits;

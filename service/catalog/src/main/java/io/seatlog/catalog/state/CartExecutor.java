@@ -42,7 +42,7 @@ final class CartExecutor {
         this.occupancy = occupancy;
         this.limits = limits;
         this.writer = writer;
- this.named = named;
+        this.named = named;
         finder = new CartFinder(tables);
         preconditions = new CartPreconditions(tables, named, finder);
         allocator = new Allocator(tables, limits);

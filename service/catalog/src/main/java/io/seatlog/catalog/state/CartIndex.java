@@ -13,9 +13,9 @@ final class CartIndex {
     private static final int MIN_CAPACITY = 4;
 
     /** Stands for all unused segments, and is too small for an entry. */
- private final long[] emptySegment = new long[2];
+    private final long[] emptySegment = new long[2];
 
- private long[][] segments;
+    private long[][] segments;
     private final LongAdder allocatedBytes = new LongAdder();
 
     /** @param segmentCount a power of two */

@@ -55,7 +55,9 @@ final class CartPreconditions {
         }
         for (int index = 0; index < cart.itemCount; index++) {
             if (!named.containsEvent(tables.events.peekItemEvent(cart.items[index]))) {
- return Failures.blameEventId(CatalogStatus.EVENTS_MISMATCH, tables.events.getEventId(PackedItem.getEventSlot(cart.items[index])));
+                return Failures.blameEventId(
+                        CatalogStatus.EVENTS_MISMATCH,
+                        tables.events.getEventId(PackedItem.getEventSlot(cart.items[index])));
             }
         }
         return command instanceof Scan scan

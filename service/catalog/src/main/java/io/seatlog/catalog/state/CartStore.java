@@ -34,10 +34,10 @@ final class CartStore {
     }
 
     int getOwnerShardCount() {
- return Math.min(heldByOwner.getShardCount(), soldByOwner.getShardCount());
-}
+        return Math.min(heldByOwner.getShardCount(), soldByOwner.getShardCount());
+    }
 
- int getLastSlot() {
+    int getLastSlot() {
         return cells.getLastSlot();
     }
 

@@ -46,10 +46,10 @@ final class CartTable implements RecordTable {
     }
 
     void markCart(int slot) {
- marks.markSlot(slot);
-}
+        marks.markSlot(slot);
+    }
 
-void deleteCart(Cart deletedCart) {
+    void deleteCart(Cart deletedCart) {
         store.removeCart(deletedCart);
         tombstones.pushValue(deletedCart.cartId);
         tombstones.pushValue(deletedCart.createdAtMs);

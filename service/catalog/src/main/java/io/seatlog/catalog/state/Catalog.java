@@ -1,25 +1,16 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.state.ScheduledCommands.LaneRange;
-import java.util.function.Function;
-import io.seatlog.command.BatchProcessor;
-import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogCommand;
-import io.seatlog.catalog.CatalogCommand.CartCommand;
-import io.seatlog.catalog.CatalogCommand.EventCommand;
 import io.seatlog.catalog.CatalogCommand.Extend;
 import io.seatlog.catalog.CatalogCommand.Hold;
-import io.seatlog.catalog.CatalogCommand.ImportCarts;
-import io.seatlog.catalog.CatalogCommand.RetireLimitGroup;
-import io.seatlog.catalog.CatalogLimits;
+import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogResult.CartResult;
-import io.seatlog.catalog.CatalogResult.Failure;
-import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.CatalogView;
 import io.seatlog.catalog.ResultCodec;
-import io.seatlog.command.BatchReader;
+import io.seatlog.catalog.state.ScheduledCommands.LaneRange;
+import io.seatlog.command.BatchProcessor;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.CorruptedStateException;
@@ -30,6 +21,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -43,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog implements IncrementalStateMachine, CatalogView {
     /** How many changes to pass to {@link #replayChanges} at once. */
- public static final int REPLAY_WINDOW_SIZE = LaneScheduler.MAX_WINDOW_SIZE;
+    public static final int REPLAY_WINDOW_SIZE = LaneScheduler.MAX_WINDOW_SIZE;
 
     private static final long BYTES_PER_SEAT = 24;
     private static final long UNRESERVED_SEATS = 10_000_000;
@@ -64,7 +56,9 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     /** @param capacitySeats the most seats of all unarchived events together; the same on all replicas */
     public Catalog(long capacitySeats) {
         tables = new CatalogTables(capacitySeats, this::startRestore);
-        lanes = IntStream.range(0, Lane.COUNT).mapToObj(index -> new Lane(tables, index, this::scheduleCountRemoval)).toList();
+        lanes = IntStream.range(0, Lane.COUNT)
+                .mapToObj(index -> new Lane(tables, index, this::scheduleCountRemoval))
+                .toList();
         cleaner = new Cleaner(tables, lanes);
         reader = new CatalogReader(tables);
     }
@@ -104,7 +98,8 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
                 result,
                 decoded == null
                         ? CatalogProcessor.INVALID
-                        : executeCommand(decoded, timestampMs, CatalogProcessor.clampTime(command.getStartMillis(timestampMs))));
+                        : executeCommand(
+                                decoded, timestampMs, CatalogProcessor.clampTime(command.getStartMillis(timestampMs))));
     }
 
     /** @param startMs the time from which a TTL counts; see {@link Command#getStartMillis} */
@@ -130,9 +125,18 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     private synchronized void executeWindow(ScheduledCommands commands, List<LaneRange> ranges) {
         for (int index = 0; index < ranges.size(); index++) {
-            lanes.get(index).writer.reserveSlots(ranges.get(index).cellCount(), ranges.get(index).extensionCount());
+            lanes.get(index)
+                    .writer
+                    .reserveSlots(
+                            ranges.get(index).cellCount(), ranges.get(index).extensionCount());
         }
-        laneRunner.runLanes(ranges.size(), index -> lanes.get(index).executeRange(commands, ranges.get(index).start(), ranges.get(index).end()));
+        laneRunner.runLanes(
+                ranges.size(),
+                index -> lanes.get(index)
+                        .executeRange(
+                                commands,
+                                ranges.get(index).start(),
+                                ranges.get(index).end()));
         for (int index = 0; index < ranges.size(); index++) {
             lanes.get(index).writer.publishChanges();
         }
@@ -183,9 +187,9 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     @Override
     public synchronized void onWatermarkAdvanced(long watermarkMicros) {
-        
+
         cleaner.removeRecords(watermarkMicros / 1000);
-        
+
         usedExcessBytes = Math.max(0, getExcessBytes() - tables.carts.store.getFreeBytes());
     }
 
@@ -202,7 +206,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     @Override
     public void finishRestore() {
         tables.updateShardMask();
- tables.carts.finishRestore();
+        tables.carts.finishRestore();
         tables.carts.store.cells.releaseUnusedPages();
         tables.events.finishRestore();
         tables.reservations.restoreReservations(tables.events);

@@ -7,9 +7,7 @@ import io.seatlog.catalog.CatalogView.SectionMap;
 import io.seatlog.catalog.CatalogView.SectionSummary;
 import io.seatlog.catalog.Item;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 
 /** Builds the answers of stale reads. It changes nothing, so it subtracts the holds that no command has reclaimed yet. */
@@ -20,19 +18,18 @@ final class CatalogReader {
     private static final int CARTS_PER_STEP = 128;
 
     private final CatalogTables tables;
-    
+
     private final Cart cart = new Cart();
 
     /** The items of an event whose deadline has passed, and the next time at which the event changes by itself. */
     private static final class Expiries {
-        
+
         final List<Long> items = new ArrayList<>();
         long validUntilMs = Long.MAX_VALUE;
     }
 
     CatalogReader(CatalogTables tables) {
         this.tables = tables;
-        
     }
 
     EventSummary summarizeEvent(Event event, long nowMs) {
@@ -55,7 +52,8 @@ final class CatalogReader {
         if (event.getPendingOpeningMs(timeMs) > 0) {
             expiries.validUntilMs = event.getPendingOpeningMs(timeMs);
         }
-        long nextExpiryMs = HoldTable.visitExpiredSlots(event.holds, timeMs, slot -> collectItems(event, slot, expiries));
+        long nextExpiryMs =
+                HoldTable.visitExpiredSlots(event.holds, timeMs, slot -> collectItems(event, slot, expiries));
         expiries.validUntilMs = Math.min(expiries.validUntilMs, nextExpiryMs);
         return expiries;
     }
@@ -168,7 +166,9 @@ final class CatalogReader {
     }
 
     private boolean hasExpired(long nowMs) {
-        return cart.getState(nowMs) == CartState.EXPIRED || cart.isCredited || CartItems.hasExpiredItem(tables.events, cart);
+        return cart.getState(nowMs) == CartState.EXPIRED
+                || cart.isCredited
+                || CartItems.hasExpiredItem(tables.events, cart);
     }
 
     private void addSummary(SortedMap<Long, CartSummary> summaries) {

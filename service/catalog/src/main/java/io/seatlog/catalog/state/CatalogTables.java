@@ -1,10 +1,10 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CatalogCommand;
-import java.util.function.Function;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.command.RecordTable;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ final class CatalogTables {
     Function<CatalogCommand, LongConsumer> accessListeners;
 
     /** Receives the key of all state that the current command uses. */
- private @Nullable LongConsumer accessListener;
+    private @Nullable LongConsumer accessListener;
 
     CatalogTables(long capacity, Runnable onRestoreStarted) {
         sizes = TableSizes.computeSizes(capacity);
@@ -54,7 +54,7 @@ final class CatalogTables {
             events.setPartitionCount(sizes.getEventPartitionCount());
             carts.growTables(sizes);
             counts.growSegments(sizes);
- updateShardMask();
+            updateShardMask();
         }
     }
 

@@ -1,7 +1,7 @@
 package io.seatlog.catalog.state;
 
-import java.util.List;
 import io.seatlog.catalog.CartState;
+import java.util.List;
 
 /**
  * Drops the records that no command above the watermark can see, in short steps. The moment differs between replicas, and
@@ -49,9 +49,9 @@ final class Cleaner {
     void removeRecords(long watermarkMs) {
         long elapsedMs = Math.clamp(watermarkMs - lastWatermarkMs, 0, MAX_SWEEP_MS);
         for (RemovalQueue queue : queues) {
- removeQueuedCarts(queue, watermarkMs, elapsedMs);
-}
-int slotCount = tables.carts.store.getLastSlot();
+            removeQueuedCarts(queue, watermarkMs, elapsedMs);
+        }
+        int slotCount = tables.carts.store.getLastSlot();
         long sweptCount = Math.min(Math.min(slotCount, MAX_STEP_CARTS), elapsedMs * (1 + slotCount / MAX_SWEEP_MS));
         for (; sweptCount > 0; sweptCount--) {
             sweptSlot = sweptSlot % slotCount + 1;
@@ -68,7 +68,8 @@ int slotCount = tables.carts.store.getLastSlot();
 
     private void removeQueuedCarts(RemovalQueue queue, long watermarkMs, long elapsedMs) {
         // Removing twice as many carts as are queued keeps up with any command rate.
-        long removalAllowance = 2 * queue.takeAddedCount() + (MIN_STEP_CARTS + Math.min(MAX_STEP_CARTS, 100 * elapsedMs)) / queues.size();
+        long removalAllowance = 2 * queue.takeAddedCount()
+                + (MIN_STEP_CARTS + Math.min(MAX_STEP_CARTS, 100 * elapsedMs)) / queues.size();
         for (int count; removalAllowance > 0 && (count = queue.pollSlots(watermarkMs, slots)) > 0; ) {
             removalAllowance -= count;
             tables.carts.store.prefetchRemovals(prefetchList, slots, count);

@@ -76,7 +76,7 @@ final class Event {
 
     void setGroupSlot(int value) {
         checkSum += Parity.encodeInt(value) - (long) groupSlot;
- groupSlot = Parity.encodeInt(value);
+        groupSlot = Parity.encodeInt(value);
     }
 
     int getMaxCarts() {

@@ -93,7 +93,8 @@ final class EventExecutor {
 
     private CatalogResult createEvent(CreateEvent create, long nowMs) {
         tables.reportCatalogAccess();
-        long maxCarts = create.maxCarts() != 0 ? create.maxCarts() : Reservations.getDefaultMaxCarts(create.getCapacity());
+        long maxCarts =
+                create.maxCarts() != 0 ? create.maxCarts() : Reservations.getDefaultMaxCarts(create.getCapacity());
         long reservation = Reservations.computeReservation(create.getCapacity(), maxCarts);
         LimitGroups groups = tables.groups;
         int groupSlot = create.limitGroup() == 0 ? 0 : groups.findSlot(create.limitGroup());
@@ -107,7 +108,7 @@ final class EventExecutor {
                 || tables.events.getEventCount() == EventTable.MAX_EVENT_COUNT) {
             return new Failure(CatalogStatus.CATALOG_FULL);
         }
-        tables.reservations.addReservedSeats( reservation);
+        tables.reservations.addReservedSeats(reservation);
         Event event = tables.events.getOrCreateEvent(create.eventId());
         tables.events.setLayout(event, create.sections());
         event.setState(create.opensAtMs() != 0 ? EventState.OPEN : create.state(), create.opensAtMs());
@@ -128,7 +129,7 @@ final class EventExecutor {
     /** Takes constant time: the {@link Cleaner} drops the event's carts later. */
     private void archiveEvent(Event event) {
         tables.reportCatalogAccess();
-        tables.reservations.addReservedSeats( -Reservations.computeReservation(event));
+        tables.reservations.addReservedSeats(-Reservations.computeReservation(event));
         event.setState(EventState.ARCHIVED, 0);
         tables.events.setLayout(event, null);
         tables.events.setHolds(event, HoldTable.EMPTY);

@@ -6,7 +6,7 @@ final class EventPrefetcher {
 
     static final int NO_HOLD = -1;
 
- private static final int NO_SECTION = -1;
+    private static final int NO_SECTION = -1;
 
     private final EventTable table;
     private final PrefetchList list;
@@ -17,11 +17,11 @@ final class EventPrefetcher {
     private final int[] positions = new int[CAPACITY];
 
     private final boolean[] areSales = new boolean[CAPACITY];
-    
-/** The hash of the cart's ID, or {@link #NO_HOLD}. */
- private final int[] holdHashes = new int[CAPACITY];
 
- private int count;
+    /** The hash of the cart's ID, or {@link #NO_HOLD}. */
+    private final int[] holdHashes = new int[CAPACITY];
+
+    private int count;
 
     EventPrefetcher(EventTable table, PrefetchList list) {
         this.table = table;
@@ -39,7 +39,7 @@ final class EventPrefetcher {
         sections[count] = section;
         positions[count] = firstSeat;
         areSales[count] = isSale;
- holdHashes[count] = holdHash;
+        holdHashes[count] = holdHash;
         count += table.hasSlot(eventSlot) ? 1 : 0;
     }
 
@@ -58,8 +58,8 @@ final class EventPrefetcher {
         for (int index = 0; index < count; index++) {
             Event event = table.peekEvent(eventSlots[index]);
             if (holdHashes[index] != NO_HOLD) {
- HoldTable.prefetchEntry(list, event.holds, holdHashes[index]);
-}
+                HoldTable.prefetchEntry(list, event.holds, holdHashes[index]);
+            }
             EventSeats seats = event.seats;
             if (seats != null && sections[index] == NO_SECTION) {
                 seats.prefetchOffset(list, positions[index], areSales[index]);

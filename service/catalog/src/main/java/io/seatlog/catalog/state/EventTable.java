@@ -117,11 +117,11 @@ final class EventTable implements RecordTable {
     }
 
     /** Like {@link #peekEvent}. */
- Event peekItemEvent(long item) {
- return events[PackedItem.getEventSlot(item)];
-}
+    Event peekItemEvent(long item) {
+        return events[PackedItem.getEventSlot(item)];
+    }
 
- Event getItemEvent(long item) {
+    Event getItemEvent(long item) {
         return getEvent(PackedItem.getEventSlot(item));
     }
 
@@ -172,11 +172,11 @@ final class EventTable implements RecordTable {
     }
 
     void markStatus(int slot) {
- statusMarks.markSlot(slot);
+        statusMarks.markSlot(slot);
     }
 
     void markDefinition(int slot) {
- definitionMarks.markSlot(slot);
+        definitionMarks.markSlot(slot);
     }
 
     @Override

@@ -37,7 +37,7 @@ final class IndexRebuilder {
     }
 
     static void rebuildIndexes(CatalogTables tables, Lane lane) {
- int threadCount = Integer.highestOneBit(
+        int threadCount = Integer.highestOneBit(
                 Math.clamp(tables.carts.store.getLastSlot() / MIN_SLOTS_PER_THREAD, 1, MAX_THREAD_COUNT));
         byte[] seatThreads = new byte[tables.carts.store.getLastSlot() + 1];
         byte[] ownerThreads = new byte[seatThreads.length];
@@ -47,7 +47,8 @@ final class IndexRebuilder {
                         index -> new IndexRebuilder(tables, threadCount, index).assignSlots(seatThreads, ownerThreads));
         int seatedCount = IntStream.range(0, threadCount)
                 .parallel()
-                .map(index -> new IndexRebuilder(tables, threadCount, index).restoreSoldSeats(lane.occupancy, seatThreads))
+                .map(index ->
+                        new IndexRebuilder(tables, threadCount, index).restoreSoldSeats(lane.occupancy, seatThreads))
                 .sum();
         int indexedCount = IntStream.range(0, threadCount)
                 .parallel()
@@ -99,7 +100,8 @@ final class IndexRebuilder {
             prefetchCells(count);
             for (int index = 0; index < count; index++) {
                 long item = cells.peekFirstItem(slots[index]);
-                prefetcher.addOffset(PackedItem.getEventSlot(item), PackedItem.getOffset(item), true, EventPrefetcher.NO_HOLD);
+                prefetcher.addOffset(
+                        PackedItem.getEventSlot(item), PackedItem.getOffset(item), true, EventPrefetcher.NO_HOLD);
             }
             prefetcher.prefetchEvents();
             prefetchList.loadWords();
@@ -164,11 +166,10 @@ final class IndexRebuilder {
             }
             if (cart.state == CartState.HELD) {
                 for (int index = 0; index < cart.itemCount; index++) {
- lane.occupancy.restoreItem(cart, index);
- }
- lane.limits.restoreHold(cart);
+                    lane.occupancy.restoreItem(cart, index);
+                }
+                lane.limits.restoreHold(cart);
                 store.heldByOwner.addCart(cart.owner, cart.cartId, slot);
-                
             }
             if (cart.state == CartState.RELEASED || CartItems.hasExpiredItem(tables.events, cart)) {
                 lane.writer.removalQueue.addCart(cart);

@@ -1,10 +1,9 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.command.BatchProcessor;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.ResultCodec;
-import io.seatlog.command.BatchReader;
+import io.seatlog.command.BatchProcessor;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;

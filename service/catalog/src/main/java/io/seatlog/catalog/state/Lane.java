@@ -26,7 +26,8 @@ final class Lane {
         writer = new LaneWriter(tables, laneIndex > 0);
         occupancy = new Occupancy(tables, writer);
         limits = new TicketLimits(tables, writer);
-        cartExecutor = new CartExecutor(tables, new NamedEvents(tables.events, occupancy, laneIndex), occupancy, limits, writer);
+        cartExecutor = new CartExecutor(
+                tables, new NamedEvents(tables.events, occupancy, laneIndex), occupancy, limits, writer);
         eventExecutor = new EventExecutor(tables, occupancy, writer, onGroupRetired);
         prefetcher = new Prefetcher(tables, writer);
     }
@@ -43,7 +44,9 @@ final class Lane {
                 commands.setResult(
                         index,
                         executeCommand(
-                                commands.getCommand(index), commands.getTimestampMs(index), commands.getStartMs(index)));
+                                commands.getCommand(index),
+                                commands.getTimestampMs(index),
+                                commands.getStartMs(index)));
             }
         }
     }

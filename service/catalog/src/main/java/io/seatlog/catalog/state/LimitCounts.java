@@ -23,12 +23,12 @@ final class LimitCounts implements RecordTable {
     private static final int MIN_CAPACITY = 4;
 
     private final LimitGroups groups;
-    
-/** Stands for all unused segments, and is too small for an entry. */
- private final long[] emptySegment = new long[HEADER_WORDS + 2];
 
- private long[][] segments;
- private int partitionCount;
+    /** Stands for all unused segments, and is too small for an entry. */
+    private final long[] emptySegment = new long[HEADER_WORDS + 2];
+
+    private long[][] segments;
+    private int partitionCount;
 
     /** The owner and the group's slot of each marked entry. */
     private final LongStack changedKeys = new LongStack();
@@ -39,7 +39,7 @@ final class LimitCounts implements RecordTable {
     LimitCounts(LimitGroups groups, TableSizes sizes) {
         this.groups = groups;
         segments = new long[sizes.segmentCount()][];
- partitionCount = sizes.countPartitionCount();
+        partitionCount = sizes.countPartitionCount();
         clearRecords();
     }
 
@@ -69,7 +69,8 @@ final class LimitCounts implements RecordTable {
 
     /** @param markedKeys receives what the caller must pass to {@link #takeChangedKeys} */
     void addCounts(long owner, int groupSlot, int heldDifference, int boughtDifference, LongStack markedKeys) {
-        if (!groups.isRetired(groupSlot) && changeEntry(owner, groupSlot, heldDifference, boughtDifference, boughtDifference != 0)) {
+        if (!groups.isRetired(groupSlot)
+                && changeEntry(owner, groupSlot, heldDifference, boughtDifference, boughtDifference != 0)) {
             markedKeys.pushValue(owner);
             markedKeys.pushValue(groupSlot);
         }
@@ -94,7 +95,7 @@ final class LimitCounts implements RecordTable {
         Parity.setLong(segment, position, owner);
         long mark = marks ? MARK : value & MARK;
         setValue(segment, position, (long) groupSlot << GROUP_SHIFT | mark | heldCount << COUNT_BITS | boughtCount);
- return marks && (value & MARK) == 0;
+        return marks && (value & MARK) == 0;
     }
 
     /** Removes the entry if it has no count and no mark. */
@@ -176,8 +177,8 @@ final class LimitCounts implements RecordTable {
     }
 
     void growSegments(TableSizes sizes) {
- partitionCount = sizes.countPartitionCount();
- int segmentCount = sizes.segmentCount();
+        partitionCount = sizes.countPartitionCount();
+        int segmentCount = sizes.segmentCount();
         long[][] oldSegments = segments;
         if (segmentCount == oldSegments.length) {
             return;
@@ -229,7 +230,7 @@ final class LimitCounts implements RecordTable {
 
     @Override
     public int getPartitionCount() {
- return partitionCount;
+        return partitionCount;
     }
 
     @Override
@@ -245,11 +246,11 @@ final class LimitCounts implements RecordTable {
             long value = Parity.getLong(segment, position + 1);
             if (getBoughtCount(value) > 0 && !groups.isRetired(getGroupSlot(value))) {
                 writeRecord(sink, Parity.getLong(segment, position), value);
-}
-}
-}
+            }
+        }
+    }
 
- private void writeRecord(BlockSink sink, long owner, long value) {
+    private void writeRecord(BlockSink sink, long owner, long value) {
         ByteWriter output = blocks.startRecord(Segments.getShard(CatalogKeys.hashId(owner)), sink);
         output.writeVarint(owner);
         output.writeSignedVarint(groups.getId(getGroupSlot(value)));

@@ -9,15 +9,15 @@ final class NamedEvents {
     private final EventTable table;
     private final Occupancy occupancy;
     private final List<Event> events = new ArrayList<>();
-    
-/** No other lane has the same. */
- private long namingNumber;
+
+    /** No other lane has the same. */
+    private long namingNumber;
 
     private long timeMs;
     private long firstUnknownId;
 
     NamedEvents(EventTable table, Occupancy occupancy, int laneIndex) {
- namingNumber = laneIndex;
+        namingNumber = laneIndex;
         this.table = table;
         this.occupancy = occupancy;
     }

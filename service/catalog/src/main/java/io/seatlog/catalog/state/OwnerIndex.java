@@ -65,8 +65,8 @@ final class OwnerIndex {
         long[] page = pages[getPageIndex(ownerHash)];
         if (page == NO_PAGE) {
             page = getOrCreatePage(getPageIndex(ownerHash));
-}
-int index = getWordIndex(ownerHash);
+        }
+        int index = getWordIndex(ownerHash);
         int shift = getRootShift(ownerHash);
         page[index] = (page[index] & ~(0xFFFFFFFFL << shift)) | Integer.toUnsignedLong(Parity.encodeInt(slot)) << shift;
     }

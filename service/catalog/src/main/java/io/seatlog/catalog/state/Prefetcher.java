@@ -27,7 +27,7 @@ final class Prefetcher {
 
     private final CatalogTables tables;
     private final CartStore store;
- private final LaneWriter writer;
+    private final LaneWriter writer;
     private final PrefetchList list = new PrefetchList();
     private final EventPrefetcher eventPrefetcher;
 
@@ -46,7 +46,7 @@ final class Prefetcher {
     private int itemCount;
 
     Prefetcher(CatalogTables tables, LaneWriter writer) {
- this.writer = writer;
+        this.writer = writer;
         this.tables = tables;
         store = tables.carts.store;
         eventPrefetcher = new EventPrefetcher(tables.events, list);
@@ -174,13 +174,14 @@ final class Prefetcher {
             int cartSlot = cartSlots[cartIndexes[index]];
             boolean isSale = (cartFlags[cartIndexes[index]] & USES_SOLD_INDEX) != 0;
             int cartHash = cartHashes[cartIndexes[index]];
- if (sections[index] != STORED_ITEM) {
+            if (sections[index] != STORED_ITEM) {
                 eventPrefetcher.addItem(eventSlot, sections[index], firstSeats[index], isSale, cartHash);
             } else if (cartSlot == 0) {
                 eventPrefetcher.addOffset(eventSlot, 0, false, cartHash);
             } else {
                 store.cells.prefetchExtension(list, cartSlot);
-                eventPrefetcher.addOffset(eventSlot, PackedItem.getOffset(store.cells.peekFirstItem(cartSlot)), isSale, cartHash);
+                eventPrefetcher.addOffset(
+                        eventSlot, PackedItem.getOffset(store.cells.peekFirstItem(cartSlot)), isSale, cartHash);
             }
         }
         eventPrefetcher.prefetchEvents();

@@ -89,7 +89,8 @@ final class ScheduledCommands {
                 cellCounts[lane]++;
                 extensionCounts[lane] += CartCells.countExtensions(hold.items().size());
             } else if (commands[position] instanceof Exchange exchange) {
-                extensionCounts[lane] += CartCells.countExtensions(exchange.items().size() + 1);
+                extensionCounts[lane] +=
+                        CartCells.countExtensions(exchange.items().size() + 1);
             }
         }
         List<LaneRange> ranges = new ArrayList<>(Lane.COUNT);

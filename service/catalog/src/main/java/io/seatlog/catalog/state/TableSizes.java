@@ -9,7 +9,13 @@ import io.seatlog.catalog.CatalogKeys;
  * @param countPartitionCount of the limit counts in a checkpoint
  * @param segmentCount of each segmented hash table
  */
-record TableSizes(int partitionCount, int countPartitionCount, int segmentCount, int cellPageShift, int heldBucketCount, int soldBucketCount) {
+record TableSizes(
+        int partitionCount,
+        int countPartitionCount,
+        int segmentCount,
+        int cellPageShift,
+        int heldBucketCount,
+        int soldBucketCount) {
     /** A partition of a half-sold catalog then takes about 1 ms to write. */
     private static final int SEATS_PER_PARTITION = 1 << 15;
 
@@ -31,7 +37,7 @@ record TableSizes(int partitionCount, int countPartitionCount, int segmentCount,
 
     private static final int SEATS_PER_HELD_BUCKET = 16;
     private static final int MIN_BUCKET_COUNT = 2 * Segments.SHARD_COUNT;
- private static final int MAX_HELD_BUCKET_COUNT = 1 << 20;
+    private static final int MAX_HELD_BUCKET_COUNT = 1 << 20;
 
     // Pages of 4 KiB and of 512 KiB.
     private static final int SMALL_PAGE_SHIFT = 6;
@@ -48,7 +54,8 @@ record TableSizes(int partitionCount, int countPartitionCount, int segmentCount,
                 roundUpToPowerOfTwo(capacitySeats / SEATS_PER_SEGMENT, Segments.SHARD_COUNT, MAX_SEGMENT_COUNT),
                 capacitySeats < MIN_LARGE_SEATS ? SMALL_PAGE_SHIFT : LARGE_PAGE_SHIFT,
                 roundUpToPowerOfTwo(capacitySeats / SEATS_PER_HELD_BUCKET, MIN_BUCKET_COUNT, MAX_HELD_BUCKET_COUNT),
-                roundUpToPowerOfTwo(capacitySeats / SEATS_PER_SOLD_BUCKET, MIN_BUCKET_COUNT, 1 << CatalogKeys.ID_HASH_BITS));
+                roundUpToPowerOfTwo(
+                        capacitySeats / SEATS_PER_SOLD_BUCKET, MIN_BUCKET_COUNT, 1 << CatalogKeys.ID_HASH_BITS));
     }
 
     int getEventPartitionCount() {

@@ -4,9 +4,7 @@ import io.seatlog.catalog.CartState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Charges carts to their owners' limits.
@@ -23,7 +21,7 @@ final class TicketLimits {
             .thenComparingLong(ExpiredHold::createdAtMs);
 
     private final CatalogTables tables;
- private final LaneWriter writer;
+    private final LaneWriter writer;
     private final Cart otherCart = new Cart();
 
     // The net demand of the current command, per group.
@@ -35,7 +33,7 @@ final class TicketLimits {
     private boolean needsCredit;
 
     TicketLimits(CatalogTables tables, LaneWriter writer) {
- this.writer = writer;
+        this.writer = writer;
         this.tables = tables;
     }
 
@@ -43,9 +41,9 @@ final class TicketLimits {
     long getOwnerTimeMs(long owner) {
         tables.reportOwnerAccess(owner);
         return tables.ownerTimes.getTimeMs(owner);
-}
+    }
 
-void restoreHold(Cart cart) {
+    void restoreHold(Cart cart) {
         if (cart.isCredited) {
             tables.ownerTimes.raiseTime(cart.owner, cart.deadlineMs);
         }
@@ -109,7 +107,7 @@ void restoreHold(Cart cart) {
                     if (computeExcess(owner, index) > 0 && loadCharge(hold, groupSlots[index]) > 0) {
                         chargeCart(otherCart, -1);
                         tables.ownerTimes.raiseTime(owner, otherCart.deadlineMs);
- writer.creditCart(otherCart);
+                        writer.creditCart(otherCart);
                     }
                 }
             }

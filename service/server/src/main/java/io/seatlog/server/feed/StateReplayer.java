@@ -56,9 +56,9 @@ public final class StateReplayer {
         this.inventory = inventory;
         cursorMicros = watermarkMicros;
         inventory.setResultSource(this::takeRecordedResult);
- applier = new CommandApplier(inventory, retryWindowMillis * 1000);
+        applier = new CommandApplier(inventory, retryWindowMillis * 1000);
         applier.restoreSnapshot(parts);
-        
+
         // The voters have checked each change against the capacity, which may have grown since the backup.
         inventory.getCatalog().setCapacity(Long.MAX_VALUE / 2);
     }
@@ -122,7 +122,7 @@ public final class StateReplayer {
 
     private void replayCatalogWindow() {
         inventory.getCatalog().replayChanges(windowCommands, windowResults);
-// A young list needs no work of the collector's write barrier.
+        // A young list needs no work of the collector's write barrier.
         windowCommands = new ArrayList<>(Catalog.REPLAY_WINDOW_SIZE);
         windowResults = new ArrayList<>(Catalog.REPLAY_WINDOW_SIZE);
     }

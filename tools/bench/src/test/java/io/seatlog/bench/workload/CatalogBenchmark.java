@@ -1,10 +1,5 @@
 package io.seatlog.bench.workload;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletableFuture;
-import io.seatlog.command.NewCommands;
-import io.seatlog.command.BatchProcessor;
 import com.google.common.collect.Lists;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.ImportCarts;
@@ -15,26 +10,31 @@ import io.seatlog.catalog.SoldCart;
 import io.seatlog.catalog.state.Catalog;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.BatchProcessor;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.NewCommands;
 import io.seatlog.command.RecordChunks;
 import io.seatlog.server.heap.SoftHeapLimit;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 
 /**
  * Measures the catalog alone under the platform workload: its heap, the time per command of each step, the cleanup and the checkpoints,
  * and the time of a restore.
  *
- * <p>Arguments: the number of events, and the seconds of load at 600,000 commands/s. See journal/catalog-executor.md.
+ * <p>Arguments: the number of events, the seconds of load at 600,000 commands/s, and any third to skip the restore. See journal/catalog-executor.md.
  */
 final class CatalogBenchmark {
     private static final long START_MILLIS = 1_800_000_000_000L;
     private static final int BATCH_COMMANDS = 500;
-    private static final long CHECKPOINT_MICROS = 10_000_000;
+    private static final long CHECKPOINT_MICROS = 5_000_000;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final Catalog catalog;
@@ -42,7 +42,8 @@ final class CatalogBenchmark {
     private final BatchProcessor processor;
 
     /** Stands for the applier's helpers, so that commands and results cross between cores as they do in a replica. */
-    private final ExecutorService helper = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("helper").factory());
+    private final ExecutorService helper = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("helper").factory());
 
     private long helperNanos;
     private long cleanupNanos;
@@ -50,7 +51,7 @@ final class CatalogBenchmark {
 
     private CatalogBenchmark(Catalog catalog) {
         this.catalog = catalog;
- processor = catalog.createBatchProcessor();
+        processor = catalog.createBatchProcessor();
         chunks = new RecordChunks(catalog.getRecordTables());
     }
 
@@ -74,6 +75,9 @@ final class CatalogBenchmark {
                 Duration.ZERO,
                 Duration.ofSeconds(Long.parseLong(arguments[1])),
                 1));
+        if (arguments.length > 2) {
+            return;
+        }
         System.out.printf(
                 "after the load, %.1f bytes per seat: %s%n",
                 (measureHeap() - emptyBytes) / seatCount, catalog.getTotals());
@@ -100,8 +104,7 @@ final class CatalogBenchmark {
             for (List<SoldCart> part : Lists.partition(carts, CatalogLimits.MAX_IMPORT_CARTS)) {
                 var builder = new BatchBuilder();
                 addCommand(builder, new ImportCarts(part), new CatalogKeys(), new ByteWriter(64));
-                executionNanos +=
-                        executeBatch(new BatchReader().load(builder.build()), START_MILLIS * 1000);
+                executionNanos += executeBatch(new BatchReader().load(builder.build()), START_MILLIS * 1000);
             }
             if (rank % 1_000 == 0 || rank == platform.getEventCount() - 1) {
                 catalog.discardChanges();
@@ -114,14 +117,14 @@ final class CatalogBenchmark {
         Workload.Arrivals arrivals = workload.openArrivals(0);
         var reader = new BatchReader();
         helperNanos = 0;
- cleanupNanos = 0;
- long laneNanos = readLaneCpuNanos();
+        cleanupNanos = 0;
+        long laneNanos = readLaneCpuNanos();
         long executionNanos = 0;
         long commandCount = 0;
         long checkpointMicros = CHECKPOINT_MICROS;
-        for (Batch batch = takeBatch(workload, arrivals);
+        for (Batch batch = takeBatchOnHelper(workload, arrivals);
                 batch.commandCount() > 0;
-                batch = takeBatch(workload, arrivals)) {
+                batch = takeBatchOnHelper(workload, arrivals)) {
             executionNanos += executeBatch(reader.load(batch), START_MILLIS * 1000 + arrivals.getOffsetMicros());
             commandCount += batch.commandCount();
             if (arrivals.getOffsetMicros() >= checkpointMicros) {
@@ -129,12 +132,16 @@ final class CatalogBenchmark {
                 long byteCount = writeCheckpoint();
                 System.out.printf(
                         "%3d s, ns per command: execution %d, cleanup %d, checkpoints %d (%d bytes); other threads: lanes %d, codecs %d%n",
- checkpointMicros / 1_000_000, executionNanos / commandCount, cleanupNanos / commandCount,
+                        checkpointMicros / 1_000_000,
+                        executionNanos / commandCount,
+                        cleanupNanos / commandCount,
                         (System.nanoTime() - startNanos) / commandCount,
-                        byteCount / commandCount, (readLaneCpuNanos() - laneNanos) / commandCount, helperNanos / commandCount);
- laneNanos = readLaneCpuNanos();
- helperNanos = 0;
- cleanupNanos = 0;
+                        byteCount / commandCount,
+                        (readLaneCpuNanos() - laneNanos) / commandCount,
+                        helperNanos / commandCount);
+                laneNanos = readLaneCpuNanos();
+                helperNanos = 0;
+                cleanupNanos = 0;
                 executionNanos = 0;
                 commandCount = 0;
                 checkpointMicros += CHECKPOINT_MICROS;
@@ -158,11 +165,14 @@ final class CatalogBenchmark {
     }
 
     private void runOnHelper(Runnable step) {
-        CompletableFuture.runAsync(() -> {
-            long startNanos = System.nanoTime();
-            step.run();
-            helperNanos += System.nanoTime() - startNanos;
-        }, helper).join();
+        CompletableFuture.runAsync(
+                        () -> {
+                            long startNanos = System.nanoTime();
+                            step.run();
+                            helperNanos += System.nanoTime() - startNanos;
+                        },
+                        helper)
+                .join();
     }
 
     /** Writes the changes, and as many bytes of partitions, like a replica. Returns the size of both. */
@@ -191,6 +201,11 @@ final class CatalogBenchmark {
         builder.addCommand(0, 0, keys.load(command).getArray(), keys.getCount(), payload);
     }
 
+    private Batch takeBatchOnHelper(PlatformWorkload workload, Workload.Arrivals arrivals) {
+        return CompletableFuture.supplyAsync(() -> takeBatch(workload, arrivals), helper)
+                .join();
+    }
+
     private static Batch takeBatch(PlatformWorkload workload, Workload.Arrivals arrivals) {
         var builder = new BatchBuilder();
         var payload = new ByteWriter(64);
@@ -204,7 +219,10 @@ final class CatalogBenchmark {
     }
 
     private static long readLaneCpuNanos() {
-        return Thread.getAllStackTraces().keySet().stream().filter(thread -> thread.getName().startsWith("catalog-lane")).mapToLong(thread -> THREADS.getThreadCpuTime(thread.threadId())).sum();
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith("catalog-lane"))
+                .mapToLong(thread -> THREADS.getThreadCpuTime(thread.threadId()))
+                .sum();
     }
 
     private static long measureHeap() {
