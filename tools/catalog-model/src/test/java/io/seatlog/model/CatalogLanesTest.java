@@ -51,7 +51,7 @@ class CatalogLanesTest {
                                     () -> {
                                         startedCount.incrementAndGet();
                                         while (startedCount.get() < laneCount) {
-                                            Thread.yield();
+                                            Thread.onSpinWait();
                                         }
                                         lane.accept(index);
                                     },

@@ -63,7 +63,7 @@ final class LaneScheduler {
     /** Returns the index of the first command that uses {@code resource}. */
     private int recordUse(int resource, int index) {
         int mask = firstUses.length - 1;
-        for (int position = resource * 0x9E3779B9 >>> 16 & mask; ; position = (position + 1) & mask) {
+        for (int position = ((resource * 0x9E3779B9) >>> 16) & mask; ; position = (position + 1) & mask) {
             int entry = firstUses[position];
             if (entry == 0) {
                 firstUses[position] = resource << INDEX_BITS | index;
