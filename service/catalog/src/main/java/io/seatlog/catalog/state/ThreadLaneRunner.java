@@ -1,6 +1,5 @@
 package io.seatlog.catalog.state;
 
-import com.google.common.base.Throwables;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -84,9 +83,11 @@ final class ThreadLaneRunner implements LaneRunner {
                     LockSupport.park(this);
                 }
             }
-            Throwable cause = failure;
-            if (cause != null) {
-                Throwables.throwIfUnchecked(cause);
+            if (failure instanceof RuntimeException exception) {
+                throw exception;
+            }
+            if (failure instanceof Error error) {
+                throw error;
             }
         }
     }
