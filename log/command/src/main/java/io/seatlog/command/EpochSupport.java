@@ -24,6 +24,11 @@ public interface EpochSupport {
         return Long.MAX_VALUE;
     }
 
+    /** Returns {@code member} with the address that the configuration has for it. The first epoch stores none. */
+    default Member addConfiguredAddress(Member member) {
+        return member;
+    }
+
     /** Returns why the cluster must not change to {@code successor} now. Its members are asked before the seal. */
     default Optional<String> findObjection(Epoch current, Epoch successor) {
         return Optional.empty();

@@ -1,5 +1,6 @@
 package io.seatlog.replica;
 
+import io.seatlog.command.Member;
 import io.seatlog.command.Epoch;
 import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.replica.pipeline.Environment;
@@ -69,8 +70,8 @@ final class Machine implements Environment {
     }
 
     @Override
-    public void startEpoch(Epoch epoch) {
-        peers.startEpoch(epoch);
+    public void startEpoch(Epoch epoch, List<Member> formerMembers) {
+        peers.startEpoch(epoch, formerMembers);
     }
 
     @Override

@@ -34,8 +34,9 @@ record Hello(int sender, Lane lane, long streamId) {
                 .writeLong(streamId);
     }
 
-    /** Reads {@link #BYTES} bytes and checks them against the receiver's {@code options}. */
-    static Hello decode(ByteBuf input, TransportOptions options) throws ProtocolException {
+    /** Reads {@link #BYTES} bytes and checks them against the receiver's options and {@code peers}. */
+    static Hello decode(ByteBuf input, PeerAddresses peers) throws ProtocolException {
+        TransportOptions options = peers.getOptions();
         requireEqual("magic number", input.readInt(), MAGIC);
         requireEqual("wire version", input.readInt(), WIRE_VERSION);
         requireEqual("cluster ID", new UUID(input.readLong(), input.readLong()), options.clusterId());
@@ -44,8 +45,8 @@ record Hello(int sender, Lane lane, long streamId) {
                 input.readLong(),
                 options.configurationFingerprint());
         int sender = input.readInt();
-        if (!options.isPeer(sender)) {
-            throw new ProtocolException("sender index is " + sender + ", expected the index of another replica");
+        if (!peers.acceptsSender(sender)) {
+            throw new ProtocolException("sender index is " + sender + ", expected the ID of another replica that has not been removed");
         }
         requireEqual("receiver index", input.readInt(), options.self());
         int lane = input.readUnsignedByte();

@@ -93,7 +93,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (helloBytes.isWritable()) {
             return;
         }
-        Hello hello = Hello.decode(helloBytes, endpoint.peerAddresses().getOptions());
+        Hello hello = Hello.decode(helloBytes, endpoint.peerAddresses());
         PeerTls tls = endpoint.tls();
         if (tls != null) {
             tls.requirePeer(channel, hello.sender());

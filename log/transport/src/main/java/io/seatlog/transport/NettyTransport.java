@@ -67,7 +67,7 @@ final class NettyTransport implements Transport {
 
     @Override
     public synchronized void updatePeers(Map<Integer, InetSocketAddress> members, IntPredicate isRemoved) {
-        peerAddresses.setOptions(options.updatePeers(members, isRemoved));
+        peerAddresses.setPeers(options.addPeers(members), isRemoved);
         if (endpoint == null || isClosed) {
             return;
         }
@@ -103,7 +103,7 @@ final class NettyTransport implements Transport {
             throw new IllegalArgumentException(
                     "message has " + message.length + " bytes, expected at most " + MAX_MESSAGE_BYTES);
         }
-        OutboundLink link = links.get(new LinkKey(peer, lane));
+        OutboundLink link = links.get(new LinkKey(peer, peerAddresses.isRemoved(peer) ? Lane.BULK : lane));
         if (link != null) {
             link.send(message);
         }

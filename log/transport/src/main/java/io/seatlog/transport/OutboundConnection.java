@@ -202,6 +202,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        endpoint.failureLog().closeConnection(context.channel(), "to replica " + key.peer(), cause);
+        if (endpoint.peerAddresses().isRemoved(key.peer()) && cause instanceof Exception) {
+            // Its address may have another owner.
+            var _ = context.close();
+        } else {
+            endpoint.failureLog().closeConnection(context.channel(), "to replica " + key.peer(), cause);
+        }
     }
 }

@@ -61,7 +61,8 @@ final class OutboundLink implements OutboundConnection.Owner {
 
     /** Connects to the peer's last known address. If that fails, a later attempt uses the result of this lookup. */
     void connectPeer() {
-        if (isClosed) {
+        // The handshakes with a removed replica's address never end, so they stay off the consensus thread.
+        if (isClosed || (key.lane() == Lane.CONSENSUS && isPeerRemoved())) {
             return;
         }
         endpoint.peerAddresses().startLookup(key.peer());
@@ -122,6 +123,10 @@ final class OutboundLink implements OutboundConnection.Owner {
         }
     }
 
+    private boolean isPeerRemoved() {
+        return endpoint.peerAddresses().isRemoved(key.peer());
+    }
+
     private boolean isHealthy() {
         OutboundConnection connection = established;
         return connection != null && !connection.isSilent();
@@ -161,7 +166,7 @@ final class OutboundLink implements OutboundConnection.Owner {
 
     private void logUnreachable(InetSocketAddress address, String reason) {
         // The other lane would repeat each line.
-        if (key.lane() == Lane.CONSENSUS && !isHealthy() && !isClosed && !eventLoop.isShuttingDown()) {
+        if (key.lane() == Lane.CONSENSUS && !isHealthy() && !isClosed && !isPeerRemoved() && !eventLoop.isShuttingDown()) {
             outageLog.logOnce("Cannot reach replica " + key.peer() + " at " + address + ": " + reason);
         }
     }
@@ -188,6 +193,10 @@ final class OutboundLink implements OutboundConnection.Owner {
         }
         // A refused TCP connection is cheap to retry, but a rejected TLS handshake is not.
         reconnectMillis = isRejected ? Math.min(2 * reconnectMillis, MAX_RECONNECT_MILLIS) : MIN_RECONNECT_MILLIS;
+        if (isPeerRemoved()) {
+            long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - staleNanos);
+            reconnectMillis = Math.max(MIN_RECONNECT_MILLIS, MAX_RECONNECT_MILLIS - elapsedMillis);
+        }
         var _ = eventLoop.schedule(this::connectPeer, reconnectMillis, TimeUnit.MILLISECONDS);
     }
 

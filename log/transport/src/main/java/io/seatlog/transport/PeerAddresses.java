@@ -1,5 +1,7 @@
 package io.seatlog.transport;
 
+import java.util.function.IntPredicate;
+import java.util.Collections;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -19,6 +21,7 @@ final class PeerAddresses {
     private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
     private final Set<Integer> pendingLookups = ConcurrentHashMap.newKeySet();
     private volatile TransportOptions options;
+    private volatile IntPredicate isRemoved = _ -> false;
 
     PeerAddresses(TransportOptions options) {
         this.options = options;
@@ -34,7 +37,19 @@ final class PeerAddresses {
         return options;
     }
 
-    void setOptions(TransportOptions newOptions) {
+    boolean isRemoved(int memberId) {
+        return isRemoved.test(memberId);
+    }
+
+    /** IDs only grow, so one above all known ones belongs to a later epoch, of which this replica must be able to hear. */
+    boolean acceptsSender(int memberId) {
+        TransportOptions current = options;
+        return !isRemoved(memberId)
+                && (current.isPeer(memberId) || memberId > Collections.max(current.addresses().keySet()));
+    }
+
+    void setPeers(TransportOptions newOptions, IntPredicate newIsRemoved) {
+        isRemoved = newIsRemoved;
         options = newOptions;
         addresses.keySet().retainAll(newOptions.addresses().keySet());
     }
@@ -58,10 +73,12 @@ final class PeerAddresses {
     private void updateAddress(int peer) {
         try {
             InetSocketAddress address = options.resolveAddress(peer);
-            if (address.isUnresolved()) {
-                failureLog.logOnce("Cannot resolve " + address.getHostString() + ", the host of replica " + peer);
-            } else {
+            if (!address.isUnresolved()) {
                 addresses.put(peer, address);
+            } else if (isRemoved(peer)) {
+                addresses.remove(peer);
+            } else {
+                failureLog.logOnce("Cannot resolve " + address.getHostString() + ", the host of replica " + peer);
             }
         } catch (IllegalArgumentException e) {
             failureLog.logOnce("Refusing to connect: " + e.getMessage());

@@ -32,8 +32,8 @@ public interface Transport extends AutoCloseable {
     void send(int peer, Lane lane, byte[] message);
 
     /**
-     * Connects to {@code members}, and disconnects from the removed replicas. A configured address takes precedence. It may
-     * be called before {@link #start}, and does not block.
+     * Connects to {@code members}. A removed replica can still be sent messages, but can open no connection. A configured address
+     * takes precedence. It may be called before {@link #start}, and does not block.
      *
      * @param members addresses by member ID
      */

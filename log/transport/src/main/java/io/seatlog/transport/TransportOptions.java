@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,10 +50,9 @@ public record TransportOptions(
     }
 
     /** See {@link Transport#updatePeers}. */
-    TransportOptions updatePeers(Map<Integer, InetSocketAddress> members, IntPredicate isRemoved) {
+    TransportOptions addPeers(Map<Integer, InetSocketAddress> members) {
         var newAddresses = new TreeMap<>(members);
         newAddresses.putAll(addresses);
-        newAddresses.keySet().removeIf(id -> id != self && isRemoved.test(id));
         return new TransportOptions(clusterId, configurationFingerprint, self, newAddresses, credentials);
     }
 

@@ -1,5 +1,7 @@
 package io.seatlog.transport;
 
+import java.nio.ByteBuffer;
+import java.util.Map;
 import static io.seatlog.transport.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -78,7 +80,6 @@ class HandshakeTest {
         "7, wire version",
         "8, cluster ID",
         "31, configuration fingerprint",
-        "35, sender index",
         "39, receiver index",
         "40, lane"
     })
@@ -97,6 +98,41 @@ class HandshakeTest {
                 .singleElement()
                 .asString()
                 .contains(field + " is ", "expected");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, 2, 3})
+    void rejectsInvalidOwnOrRemovedSenderWithOneLogLine(int sender) throws IOException {
+        cluster.startNode(0).transport().updatePeers(Map.of(), id -> id == 2 || id == 3);
+        byte[] hello = encodeHello();
+        ByteBuffer.wrap(hello).putInt(32, sender);
+        for (int attempt = 0; attempt < 3; attempt++) {
+            try (Socket socket = connectSocket()) {
+                socket.getOutputStream().write(hello);
+                assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            }
+        }
+        assertThat(logLines)
+                .filteredOn(line -> !line.startsWith("Cannot reach replica"))
+                .singleElement()
+                .asString()
+                .contains("sender index is " + sender, "expected");
+    }
+
+    @Test
+    void laterMemberReachesRemovedReplicaThatDoesNotKnowIt() throws Exception {
+        CertificateAuthority authority = createAuthority("trusted");
+        Node later = cluster.startNode(Transports.create(new TransportOptions(
+                cluster.clusterId, 7, 5, Map.of(5, cluster.addresses.get(1)), authority.issueCredentials(5, "b", List.of()))));
+        later.transport().updatePeers(Map.of(0, cluster.addresses.getFirst()), id -> id < 5);
+        Node removed = cluster.startNode(Transports.create(new TransportOptions(
+                cluster.clusterId, 7, 0, cluster.addresses.subList(0, 1), authority.issueCredentials(0, "a", List.of()))));
+
+        later.waitUntilConnected(0, removed, Lane.CONSENSUS);
+        later.transport().send(0, Lane.CONSENSUS, createMessage(9));
+
+        assertThat(removed.takeMessage().peer()).isEqualTo(5);
+        assertThat(logLines).isEmpty();
     }
 
     @ParameterizedTest

@@ -140,8 +140,8 @@ class MembershipTest {
         earlierClient = new SeatClient(options);
         requireSuccess(runCommand("hold", "1", "--owner", "42", "--timeout", "60s"));
         stopServer("sydney");
-        Files.createDirectory(directory.resolve("image"));
         copyFiles(directory.resolve("sydney"), directory.resolve("image"));
+        copyFiles(directory.resolve("sydney"), directory.resolve("isolated-image"));
         startServer("sydney", 1);
         requireSuccess(runCommand("status", "--wait", "2m"));
 
@@ -157,9 +157,18 @@ class MembershipTest {
         assertThat(earlierClient.purchase(42, 1).join().toString()).contains("OK");
         stopServer("sydney");
 
-        // A machine from before the growth serves alone, but not a client that knows a later epoch.
-
+        // Members that it has never heard of, and that have restarted since, stop a machine from before the growth.
+        restartServer("osaka", 1);
+        restartServer("lima", 1);
         servers.put("image", SeatServer.start(first, "sydney", directory.resolve("image")));
+        waitUntilRemoved(sydney);
+        stopServer("image");
+
+        // If no member reaches it, it serves alone, but not a client that knows a later epoch.
+        var isolated = new ReplicaConfig("sydney", sydney.host(), findFreePort(), sydney.grpcPort(), sydney.httpPort());
+        servers.put(
+                "image",
+                SeatServer.start(first.withReplicas(List.of(isolated)), "sydney", directory.resolve("isolated-image")));
         assertThat(sendRead(sydney, first.clusterId() + "/1", 200)).contains("HELD");
         assertThat(sendRead(sydney, first.clusterId() + "/5", 503))
                 .contains("is in epoch 1, but the client knows epoch 5");
@@ -170,25 +179,113 @@ class MembershipTest {
                 .containsIgnoringCase("purchase");
     }
 
+    @Test
+    void memberThatWasDownDuringItsRemovalIsToldByRestartedMembers() throws Exception {
+        deployment = TestDeployment.createWithTls(directory);
+        startCluster();
+        stopServer("frankfurt");
+        requireSuccess(runCommand("member", "remove", "frankfurt"));
+        restartServer("sydney", 1);
+        restartServer("tokyo", 1);
+
+        servers.put("frankfurt", SeatServer.start(deployment.config, "frankfurt", directory.resolve("frankfurt")));
+
+        Path firstConfig = directory.resolve("cluster.toml.epoch-1");
+        while (!CliResult.runCommand("status", "--config", firstConfig).output().contains("Is no member of epoch 2")) {
+            Thread.sleep(100);
+        }
+    }
+
+    @Test
+    void memberWithOldConfigurationHearsOfTheEpochAfterAllItsPeersWereReplaced() throws Exception {
+        deployment = TestDeployment.createPlaintext(directory);
+        startCluster();
+        stopServer("frankfurt");
+        for (String name : List.of("osaka", "lima")) {
+            requireSuccess(runCommand("member", "add", name + "=127.0.0.1", "--base-port", findFreePort()));
+            startServer(name, 1);
+            while (!runCommand("member", "list").output().matches("(?s).*%s +\\S+ +SERVING +\\d +voter +complete.*".formatted(name))) {
+                Thread.sleep(100);
+            }
+        }
+        requireSuccess(runCommand("member", "remove", "sydney", "tokyo"));
+        stopServer("sydney");
+        stopServer("tokyo");
+
+        servers.put("frankfurt", SeatServer.start(deployment.config, "frankfurt", directory.resolve("frankfurt")));
+
+        requireSuccess(runCommand("status", "--wait", "2m"));
+    }
+
+    @Test
+    void removalIsRefusedWhileTheRemainingMemberLacksAPartOfTheFeed() throws Exception {
+        deployment = TestDeployment.createPlaintext(directory);
+        startCluster();
+        stopServer("sydney");
+        requireSuccess(runCommand("hold", "1", "--owner", "42", "--timeout", "60s"));
+        // After a change of the epoch, only a snapshot and the peers' feeds have that hold.
+        requireSuccess(runCommand("member", "add", "osaka=127.0.0.1", "--base-port", findFreePort()));
+        requireSuccess(runCommand("member", "remove", "osaka"));
+        ClusterConfig config = ConfigFile.loadConfig(deployment.configFile);
+        int closedPort = findFreePort();
+        List<ReplicaConfig> withoutPeerFeeds = config.replicas().stream()
+                .map(replica -> replica.name().equals("sydney")
+                        ? replica
+                        : new ReplicaConfig(
+                                replica.name(), replica.host(), replica.peerPort(), closedPort + config.getMemberId(replica.name()), replica.httpPort()))
+                .toList();
+        servers.put(
+                "sydney", SeatServer.start(config.withReplicas(withoutPeerFeeds), "sydney", directory.resolve("sydney")));
+        requireSuccess(runCommand("status", "--wait", "2m"));
+
+        CliResult refused = runCommand("member", "remove", "tokyo", "frankfurt");
+
+        assertThat(refused.exitCode()).isEqualTo(ExitCode.REFUSED);
+        assertThat(refused.errors()).contains("must have the whole history, but these are down or still copy it: sydney");
+        restartServer("sydney", 1);
+        while (runCommand("member", "remove", "tokyo", "frankfurt").exitCode() == ExitCode.REFUSED) {
+            Thread.sleep(200);
+        }
+        stopServer("tokyo");
+        stopServer("frankfurt");
+        assertThat(runCommand("watch", "--from", "oldest", "--duration", "3s").output())
+                .containsIgnoringCase("hold");
+    }
+
+    private static int findFreePort() throws IOException {
+        return PortLayout.assignFreePorts(List.of("any")).getFirst().httpPort();
+    }
+
+    /** Fails if the replica answers a read before it has heard of its removal. */
+    private static void waitUntilRemoved(ReplicaConfig replica) throws Exception {
+        while (!sendRequest(replica, "/health/ready", "").body().contains("STOPPING")) {
+            assertThat(sendRequest(replica, "/v1/seats/1", "").statusCode()).isEqualTo(503);
+        }
+    }
+
     /** Repeats the request until its response has {@code statusCode}. */
     private static String sendRead(ReplicaConfig replica, String minEpoch, int statusCode) throws Exception {
-        var request = HttpRequest.newBuilder(
-                        URI.create("http://%s:%d/v1/seats/1".formatted(replica.host(), replica.httpPort())))
+        while (true) {
+            HttpResponse<String> response = sendRequest(replica, "/v1/seats/1", minEpoch);
+            if (response.statusCode() == statusCode) {
+                return response.body();
+            }
+            Thread.sleep(100);
+        }
+    }
+
+    private static HttpResponse<String> sendRequest(ReplicaConfig replica, String path, String minEpoch) throws Exception {
+        var request = HttpRequest.newBuilder(URI.create("http://%s:%d%s".formatted(replica.host(), replica.httpPort(), path)))
                 .header("seatlog-min-epoch", minEpoch)
                 .build();
         try (var client =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            while (true) {
-                HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
-                if (response.statusCode() == statusCode) {
-                    return response.body();
-                }
-                Thread.sleep(100);
-            }
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
         }
     }
 
     private static void copyFiles(Path source, Path target) throws IOException {
+        Files.createDirectory(target);
         try (var files = Files.newDirectoryStream(source, "{wal,snapshot}*")) {
             for (Path file : files) {
                 Files.copy(file, target.resolve(file.getFileName()));

@@ -1,5 +1,7 @@
 package io.seatlog.core.model;
 
+import io.seatlog.command.Member;
+import java.util.List;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.EpochSupport;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,11 @@ public record Membership(
     /** Whether the replica is a member or a learner. */
     public boolean isReplica() {
         return epoch.hasReplica(memberId);
+    }
+
+    /** See {@link Seal#formerMembers}. */
+    public List<Member> getFormerMembers() {
+        return openingSeal == null ? List.of() : openingSeal.formerMembers();
     }
 
     /** Whether a later epoch is known to have started, so that this one must decide nothing. */

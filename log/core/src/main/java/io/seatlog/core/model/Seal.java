@@ -22,15 +22,18 @@ import java.util.TreeMap;
  *     {@code successor} without a rejoin, since a later one may have forgotten votes in it.
  * @param learnerNonces the same for the learners that {@code successor} promotes. A learner has no incarnations, so a random
  *     number names its process.
+ * @param formerMembers the last replicas that have left, oldest first. The members keep telling them of {@code successor}.
  */
-public record Seal(Epoch successor, Map<Integer, Long> founders, Map<Integer, Long> learnerNonces) {
+public record Seal(
+        Epoch successor, Map<Integer, Long> founders, Map<Integer, Long> learnerNonces, List<Member> formerMembers) {
     public Seal {
+        formerMembers = List.copyOf(formerMembers);
         founders = ImmutableSortedMap.copyOf(founders);
         learnerNonces = ImmutableSortedMap.copyOf(learnerNonces);
     }
 
     public Seal(Epoch successor, Map<Integer, Long> founders) {
-        this(successor, founders, Map.of());
+        this(successor, founders, Map.of(), List.of());
     }
 
     public boolean hasFounder(int memberId) {
@@ -51,11 +54,12 @@ public record Seal(Epoch successor, Map<Integer, Long> founders, Map<Integer, Lo
         encodeEpoch(successor, output);
         writeValuesById(founders, output);
         writeValuesById(learnerNonces, output);
+        writeMembers(formerMembers, output);
     }
 
     /** @throws IllegalArgumentException if {@code input} is malformed */
     public static Seal decodeSeal(ByteReader input) {
-        return new Seal(decodeEpoch(input), readValuesById(input), readValuesById(input));
+        return new Seal(decodeEpoch(input), readValuesById(input), readValuesById(input), readMembers(input));
     }
 
     public static void encodeEpoch(Epoch epoch, ByteWriter output) {

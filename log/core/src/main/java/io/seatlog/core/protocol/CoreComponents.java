@@ -59,7 +59,6 @@ import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one replica's protocol in one epoch, and their wiring. */
@@ -288,9 +287,7 @@ final class CoreComponents {
                         !seal.hasFounder(members.get(peer.index).id()));
         allocator.start();
         snapshots.start();
-        Stream.concat(previousEpoch.listReplicas().stream(), seal.successor().listReplicas().stream())
-                .filter(member -> member.id() != config.membership().memberId())
-                .forEach(member -> retirement.notifyReplica(member.id()));
+        retirement.notifyAbsentReplicas();
     }
 
     /** A diverged replica takes no part in the protocol. A disputed one does, but answers no command with a result. */

@@ -193,7 +193,8 @@ class EnvelopeCodecTest {
                     .withCapacity("c", 4)
                     .withStartMicros(Seal.computeEndMicros(TIME)),
             Map.of(1, 5L),
-            Map.of(3, -8L));
+            Map.of(3, -8L),
+            List.of(new Member(0, "a", "g", 2, Map.of())));
 
     private static final List<Message> EPOCH_MESSAGES = List.of(
             new Payload(new Proposal(ID, TIME - 1_000, DEPS, new Batch(new byte[0], 0), SEAL)),
@@ -234,7 +235,7 @@ class EnvelopeCodecTest {
         assertThat(HexFormat.of().formatHex(encoder.encode(envelope)))
                 .isEqualTo("030703000001" + "5d" + "02" + "c0849fc5f2a29903" + "01" + "01" + "0162" + "0168" + "03"
                         + "01016b0176" + "0000" + "0601" + "01016304" + "02" + "04086d656d6265722d34000000"
-                        + "05086d656d6265722d35000000" + "0101" + "0100" + "010105" + "0103f8ffffffffffffffff01");
+                        + "05086d656d6265722d35000000" + "0101" + "0100" + "010105" + "0103f8ffffffffffffffff010100016101670200");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.seatlog.replica.pipeline;
 
+import io.seatlog.command.Member;
+import java.util.List;
 import io.seatlog.command.Epoch;
 import io.seatlog.core.protocol.runtime.Output;
 import java.util.concurrent.Executor;
@@ -34,8 +36,8 @@ public interface Environment {
         return false;
     }
 
-    /** Connects to the members of {@code epoch}, before its first message. It is not called for the first epoch. */
-    default void startEpoch(Epoch epoch) {}
+    /** Connects to the replicas of {@code epoch} and to the former ones, before its first message. It is not called for the first epoch. */
+    default void startEpoch(Epoch epoch, List<Member> formerMembers) {}
 
     /** Sees each output in the step that creates it. */
     default void observeOutput(Output output) {}

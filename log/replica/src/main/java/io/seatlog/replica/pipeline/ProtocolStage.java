@@ -276,7 +276,9 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     private void deferMessages(Output output, long pauseMicros) {
         for (Output.Transmission transmission : output.transmissions()) {
-            if (criticalPeers.classifyEnvelope(transmission.peer(), transmission.envelope()) == Urgency.EXCEPTIONAL) {
+            // The notices to former members never end.
+            if (epoch.hasReplica(transmission.peer())
+                    && criticalPeers.classifyEnvelope(transmission.peer(), transmission.envelope()) == Urgency.EXCEPTIONAL) {
                 exceptionalUntilMicros = coreMonotonicMicros + EXCEPTIONAL_HOLD_MICROS;
             }
         }
@@ -292,7 +294,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         epoch = core.getConfig().getEpoch();
         latestEpoch = core.getLatestEpoch();
         if (epoch.number() != Epoch.FIRST_NUMBER) {
-            environment.startEpoch(epoch);
+            environment.startEpoch(epoch, core.getConfig().membership().getFormerMembers());
         }
     }
 

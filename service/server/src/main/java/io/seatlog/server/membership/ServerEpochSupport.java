@@ -1,5 +1,7 @@
 package io.seatlog.server.membership;
 
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.command.Member;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.EpochSupport;
 import io.seatlog.config.ClusterConfig;
@@ -27,6 +29,12 @@ public record ServerEpochSupport(ClusterConfig config, int maxClusterVersion, Lo
     @Override
     public long getHistoryMicros() {
         return readFeedMicros.getAsLong();
+    }
+
+    @Override
+    public Member addConfiguredAddress(Member member) {
+        ReplicaConfig replica = config.getReplicasById().get(member.id());
+        return replica == null ? member : MemberDirectory.createMember(member.id(), replica);
     }
 
     @Override

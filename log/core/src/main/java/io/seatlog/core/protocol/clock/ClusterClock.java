@@ -128,6 +128,10 @@ public final class ClusterClock {
         }
     }
 
+    public long getConnectMicros() {
+        return connectMicros;
+    }
+
     public void setConnectMicros(long micros) {
         connectMicros = micros;
     }

@@ -1,5 +1,7 @@
 package io.seatlog.core.protocol.epoch;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static java.util.stream.Collectors.joining;
 
 import io.seatlog.command.ChangeResult;
@@ -30,6 +32,9 @@ public final class ChangeProposer {
     private static final long QUERY_INTERVAL_MICROS = 300_000;
     private static final long QUERY_TIMEOUT_MICROS = 1_500_000;
     private static final long CHANGE_TIMEOUT_MICROS = 10_000_000;
+
+    /** Each costs every member a connection attempt per second. */
+    private static final int MAX_FORMER_MEMBER_COUNT = 32;
 
     /** An idle replica's history trails by a few seconds. */
     private static final long MAX_HISTORY_LAG_MICROS = 10_000_000;
@@ -213,8 +218,18 @@ public final class ChangeProposer {
         current.seal = new Seal(
                 current.successor.withStartMicros(Seal.computeEndMicros(timestamp)),
                 current.founders,
-                current.learnerNonces);
+                current.learnerNonces,
+                listFormerMembers(current.successor));
         return current.seal;
+    }
+
+    private List<Member> listFormerMembers(Epoch successor) {
+        List<Member> members = Stream.concat(
+                        config.membership().getFormerMembers().stream(),
+                        epoch.listReplicas().stream().filter(replica -> !successor.hasReplica(replica.id())))
+                .map(support::addConfiguredAddress)
+                .toList();
+        return members.subList(Math.max(0, members.size() - MAX_FORMER_MEMBER_COUNT), members.size());
     }
 
     /** Reports that the own instance at {@code timestamp} has become Nop. */

@@ -1,5 +1,6 @@
 package io.seatlog.core.protocol.epoch;
 
+import java.util.stream.Stream;
 import io.seatlog.command.Epoch;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
@@ -36,6 +37,7 @@ public final class EpochRetirement {
     private static final long DECISION_GRACE_MICROS = 500_000;
 
     private static final long NOTICE_INTERVAL_MICROS = 50_000;
+    private static final long UNSOLICITED_NOTICE_INTERVAL_MICROS = 250_000;
 
     /** @param hasState whether the executor has the state at the start of the successor of {@code seal} */
     public record Departure(Seal seal, boolean hasState) {}
@@ -55,6 +57,7 @@ public final class EpochRetirement {
     private int reachedMask;
     private @Nullable Seal noticedSeal;
     private long noticedAt;
+    private long nextUnsolicitedNoticeAt;
 
     /** Has opened an epoch without this replica. */
     private @Nullable Seal removingSeal;
@@ -136,6 +139,23 @@ public final class EpochRetirement {
             Seal seal = removingSeal != null ? removingSeal : membership.openingSeal();
             outbox.sendToOtherEpoch(memberId, seal == null ? List.of() : List.of(new EpochNotice(seal)));
         }
+    }
+
+    /**
+     * Tells the former members and the silent replicas of this epoch. One that was down, or has started from an old image, may know
+     * the address of no member, and so cannot ask.
+     */
+    public void notifyAbsentReplicas() {
+        long now = clock.getMonotonicMicros();
+        if (membership.openingSeal() == null || now < nextUnsolicitedNoticeAt) {
+            return;
+        }
+        nextUnsolicitedNoticeAt = now + UNSOLICITED_NOTICE_INTERVAL_MICROS;
+        membership.getFormerMembers().forEach(member -> notifyReplica(member.id()));
+        // Learners send each other no heartbeats.
+        Stream.concat(detector.getPeers().stream(), detector.getLearners().stream())
+                .filter(peer -> Math.min(self, peer.index) < epoch.members().size() && !peer.isHeard(now))
+                .forEach(peer -> notifyReplica(epoch.getMemberId(peer.index)));
     }
 
     /**

@@ -41,6 +41,9 @@ public final class Rejoin {
 
     private static final long MAX_UNLOGGED_TIME = 2 * Timeouts.LIMIT_STEP;
 
+    /** A member of a later epoch tries to connect to each former member this often. */
+    private static final long NOTICE_DELAY = 1_000_000;
+
     private enum Phase {
         /** With a current disk: asks whether a peer has seen a later log position. */
         CHECKING_POSITION,
@@ -80,6 +83,7 @@ public final class Rejoin {
     private long quorumRepliedAt;
     private long highestIncarnation;
     private long loggedClusterMicros;
+    private long startedAt;
 
     public Rejoin(CoreConfig config, InstanceStore store, ClusterClock clock, Outbox outbox, RandomGenerator random) {
         this.config = config;
@@ -186,6 +190,7 @@ public final class Rejoin {
     }
 
     public void start() {
+        startedAt = clock.getMonotonicMicros();
         if (config.isLearner()) {
             startRound(Phase.NOT_PROMOTED);
             return;
@@ -368,9 +373,14 @@ public final class Rejoin {
             // Once the syncs are fast again, no limit is due until the clock has used up the longer lead.
             appendState();
         }
-        if (!isVoting() && getLimit() > clock.getClusterMicros() && hasLearnedEnough()) {
+        if (!isVoting() && getLimit() > clock.getClusterMicros() && hasLearnedEnough() && hasAwaitedNotice()) {
             startVoting();
         }
+    }
+
+    /** If all disks of this epoch are old images, only a notice shows that it has ended. See journal/retired-epochs.md. */
+    private boolean hasAwaitedNotice() {
+        return !isRejoining() || clock.getMonotonicMicros() - startedAt >= NOTICE_DELAY + clock.getConnectMicros();
     }
 
     /** An earlier release may have announced own timestamps as unused far beyond those that any instance has. */
