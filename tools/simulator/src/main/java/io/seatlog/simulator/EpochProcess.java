@@ -44,80 +44,63 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a replica whose epoch can change: the production pipeline on simulated threads, clocks and links. */
-final class EpochProcess implements Environment, History.Target {
-    final Inventory inventory;
+/** A process of a cluster whose epoch can change. */
+final class EpochProcess extends SimulatedProcess {
     final Pipeline pipeline;
 
-    private final Machine host;
     private final EpochObserver observer;
     private final Network network;
-    private final Context context;
     private final EnvelopeDecoder decoder;
-    private final BottleneckCosts bottleneckCosts;
-    private final DeferredArrivals arrivals;
-    private final List<SimulatedThread<?>> threads = new ArrayList<>();
-    private final Queue<Snapshot> queuedSnapshots = new ArrayDeque<>();
     private final ObservingListener listener;
-    private final long monotonicOriginMicros;
 
     /** That of the last input that was released to the executor. */
     private Epoch inputEpoch;
 
-    private boolean isStopped;
 
-    EpochProcess(Machine host, CoreConfig config, EpochObserver observer, Network network) {
-        this.host = host;
+    EpochProcess(Machine machine, CoreConfig config, EpochObserver observer, Network network) {
+        super(machine);
         this.observer = observer;
         this.network = network;
-        context = host.context;
         Scenario scenario = context.scenario();
-        host.printEvent("starts with lookahead " + config.lookahead());
+        machine.printEvent("starts with lookahead " + config.lookahead());
         decoder = new EnvelopeDecoder(scenario.getReplicaCount());
-        arrivals = new DeferredArrivals(context.scheduler());
-        bottleneckCosts = new BottleneckCosts(host);
-        inventory = new Inventory(scenario.seatCount(), RandomCommands.CATALOG_SEATS);
         CatalogChecker catalog = observer.executions.getCatalog();
-        StateMachine stateMachine = catalog == null ? inventory.getSeats() : catalog.wrapInventory(inventory);
+        StateMachine stateMachine = catalog == null ? wholeInventory.getSeats() : catalog.wrapInventory(wholeInventory);
         ReplicaStorage storage = ReplicaStorage.open(
-                host.disk,
-                host,
+                machine.disk,
+                machine,
                 config,
                 scenario.segmentBytes(),
                 context.random().drawLong(),
                 stateMachine,
                 new ObservingListener(config.getEpoch(), () -> readSnapshot(config)));
-        host.checkNoFalseDamage();
+        machine.checkNoFalseDamage();
 
         inputEpoch = storage.core().getConfig().getEpoch();
         Seal openingSeal = storage.core().getConfig().membership().openingSeal();
         if (openingSeal != null) {
             // A sync that fails can still have written the record.
-            observer.epochs.checkStart(host.index, openingSeal);
+            observer.epochs.checkStart(machine.index, openingSeal);
         }
         listener = new ObservingListener(config.getEpoch(), queuedSnapshots::remove);
-        monotonicOriginMicros = host.getWallMicros() - context.getTime();
         pipeline = new Pipeline(this, config, storage.core(), new UnthrottledStore(storage), stateMachine, listener);
-        threads.forEach(SimulatedThread::wakeUp);
+        listThreads().forEach(SimulatedThread::wakeUp);
     }
 
+    @Override
     LogStatus getStatus() {
         return pipeline.getStatus();
-    }
-
-    long getMetric(Metric metric) {
-        return getStatus().metrics().getOrDefault(metric, 0L);
     }
 
     int getExecutedCount() {
         return listener.view.getExecutedCount();
     }
 
-    /** Stalls or resumes some of the threads. */
+    /** Stalls or resumes some of the listThreads(). */
     void setStalled(int threadMask, boolean isStalled) {
-        for (int index = 0; index < threads.size(); index++) {
+        for (int index = 0; index < listThreads().size(); index++) {
             if ((threadMask >> index & 1) != 0) {
-                threads.get(index).setStalled(isStalled);
+                listThreads().get(index).setStalled(isStalled);
             }
         }
     }
@@ -126,22 +109,17 @@ final class EpochProcess implements Environment, History.Target {
         Envelope envelope = decoder.decode(packet);
         context.trace()
                 .printMessages(
-                        () -> "R" + senderId + "->R" + host.index + " e"
+                        () -> "R" + senderId + "->R" + machine.index + " e"
                                 + envelope.epoch().number(),
                         envelope.messages());
         arrivals.addArrival(
-                senderId, () -> observer.bugs.deliverEnvelope(senderId, envelope, host.index, pipeline, packet.length));
-    }
-
-    void stop() {
-        isStopped = true;
-        threads.forEach(SimulatedThread::stop);
-        observer.coverage.addCount(Metric.SNAPSHOTS_INSTALLED_TOTAL, getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL));
+                senderId, () -> observer.bugs.deliverEnvelope(senderId, envelope, machine.index, pipeline, packet.length));
     }
 
     @Override
-    public boolean isStopped() {
-        return isStopped;
+    void stop() {
+        super.stop();
+        observer.coverage.addCount(Metric.SNAPSHOTS_INSTALLED_TOTAL, getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL));
     }
 
     @Override
@@ -155,62 +133,31 @@ final class EpochProcess implements Environment, History.Target {
     }
 
     @Override
-    public <T> StageQueue<T> scheduleStage(Stage<T> stage) {
-        var thread = new SimulatedThread<>(context, host, stage, bottleneckCosts);
-        threads.add(thread);
-        return thread;
-    }
-
-    @Override
-    public Executor createExecutorHelpers() {
-        return Runnable::run;
-    }
-
-    @Override
-    public long readMonotonicMicros() {
-        return monotonicOriginMicros + context.getTime();
-    }
-
-    @Override
-    public void deferMessages(long delayMicros, IntPredicate isCritical) {
-        arrivals.startDeferral(delayMicros, isCritical);
-    }
-
-    @Override
-    public long readWallMicros() {
-        return host.getWallMicros();
-    }
-
-    @Override
     public void sendMessage(Output.Transmission transmission, byte[] message) {
-        if (!isStopped) {
+        if (!isStopped()) {
             arrivals.recordSend();
-            observer.onEnvelopeSent(host, transmission.envelope());
-            network.sendPacket(host.index, transmission.peer(), transmission.isBulk(), message);
+            observer.onEnvelopeSent(machine, transmission.envelope());
+            network.sendPacket(machine.index, transmission.peer(), transmission.isBulk(), message);
         }
     }
 
     @Override
     public void observeOutput(Output output) {
-        ResultComparisonChecker.checkNoAlarm(host.index, pipeline.getStatus());
+        ResultComparisonChecker.checkNoAlarm(machine.index, pipeline.getStatus());
     }
 
     @Override
     public void observeDurableOutput(Output output) {
-        for (ExecutorInput input : output.executorInputs()) {
-            if (input instanceof ExecutorInput.StartEpoch start) {
-                inputEpoch = start.seal().successor();
-            } else if (input instanceof ExecutorInput.RestoreSnapshot(Snapshot snapshot)) {
-                queuedSnapshots.add(snapshot);
-            }
-            observer.epochs.onExecutorInput(host.index, inputEpoch, input);
-        }
-        observer.bugs.rewriteExecutorInputs(host.index, output.executorInputs());
+        super.observeDurableOutput(output);
+        observer.bugs.rewriteExecutorInputs(machine.index, output.executorInputs());
     }
 
-    private Snapshot readSnapshot(CoreConfig config) {
-        var store = new SnapshotStore(host.disk.copy(), config.identity());
-        return Objects.requireNonNull(new CheckpointStore(store, store.readRoots(), 0).readSnapshotWithoutLog());
+    @Override
+    void observeExecutorInput(ExecutorInput input) {
+        if (input instanceof ExecutorInput.StartEpoch start) {
+            inputEpoch = start.seal().successor();
+        }
+        observer.epochs.onExecutorInput(machine.index, inputEpoch, input);
     }
 
     /** Gives the {@link ExecutionChecker} member IDs in place of indexes. */
@@ -220,7 +167,7 @@ final class EpochProcess implements Environment, History.Target {
 
         ObservingListener(Epoch firstEpoch, Supplier<Snapshot> getRestoredSnapshot) {
             epoch = firstEpoch;
-            view = observer.executions.createView(host.index, () -> replaceIndexes(getRestoredSnapshot.get()));
+            view = observer.executions.createView(machine.index, () -> replaceIndexes(getRestoredSnapshot.get()));
         }
 
         @Override
@@ -230,13 +177,13 @@ final class EpochProcess implements Environment, History.Target {
 
         @Override
         public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
-            observer.epochs.onExecuted(host.index, epoch, timestampMicros);
+            observer.epochs.onExecuted(machine.index, epoch, timestampMicros);
             view.onExecuted(epoch.getMemberId(coordinator), timestampMicros, batch, results);
         }
 
         @Override
         public void onWatermarkAdvanced(long watermarkMicros) {
-            observer.epochs.onExecuted(host.index, epoch, watermarkMicros);
+            observer.epochs.onExecuted(machine.index, epoch, watermarkMicros);
         }
 
         @Override
@@ -267,13 +214,13 @@ final class EpochProcess implements Environment, History.Target {
             context.trace().hashBytes(Arrays.copyOf(bytes, length));
             store.appendRecord(record, bytes, length);
             unsyncedRecords.add(record.envelope());
-            observer.onRecordAppended(host, record.envelope());
+            observer.onRecordAppended(machine, record.envelope());
         }
 
         @Override
         public void syncLog() {
             store.syncLog();
-            unsyncedRecords.forEach(record -> observer.onRecordSynced(host, record));
+            unsyncedRecords.forEach(record -> observer.onRecordSynced(machine, record));
             unsyncedRecords.clear();
         }
 

@@ -217,10 +217,10 @@ final class EpochSimulation {
                         process.getExecutedCount(),
                         appliedCount);
             }
-            cluster.observer.executions.checkFinalState(host.index, process.inventory.getSeats());
+            cluster.observer.executions.checkFinalState(host.index, process.wholeInventory.getSeats());
             CatalogChecker catalog = cluster.observer.executions.getCatalog();
             if (catalog != null) {
-                catalog.checkFinalState(process.inventory, process.getMetric(Metric.EXECUTED_WATERMARK_MICROS));
+                catalog.checkFinalState(process.wholeInventory, process.getMetric(Metric.EXECUTED_WATERMARK_MICROS));
             }
         }
     }

@@ -40,41 +40,26 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
-/** One run of a replica, from its start to its crash: the production pipeline on simulated threads, clocks and links. */
-final class ReplicaProcess implements Environment, History.Target {
+/** A process of a cluster with fixed members, with a relay and all checkers. */
+final class ReplicaProcess extends SimulatedProcess {
     final SeatInventory inventory;
-
-    /** Contains {@link #inventory}. The replica runs all of it only in a simulation of the catalog. */
-    final Inventory wholeInventory;
 
     final SimulatedTransport transport;
 
     private final Checkers checkers;
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
-    private final Context context;
-    private final Machine machine;
     private final Network network;
-    private final BottleneckCosts bottleneckCosts;
-    private final DeferredArrivals arrivals;
     private final ReplicaCore core;
     private final Pipeline pipeline;
     private final ExecutionChecker.ReplicaView executionView;
-    private final List<SimulatedThread<?>> threads = new ArrayList<>();
-    private final Queue<Snapshot> queuedSnapshots = new ArrayDeque<>();
     private final RoundTripMeter roundTripMeter;
     private final TruncationReportChecker truncationReports;
     final StoreCredit storeCredit;
-    private long monotonicOriginMicros;
-    private long suspendedAt = Long.MAX_VALUE;
-    private boolean isStopped;
 
     ReplicaProcess(Machine machine, Checkers checkers, Network network) {
+        super(machine);
         this.checkers = checkers;
-        this.context = machine.context;
-        this.machine = machine;
         this.network = network;
-        arrivals = new DeferredArrivals(context.scheduler());
-        bottleneckCosts = new BottleneckCosts(machine);
         Scenario scenario = context.scenario();
         SeededRandom random = context.random();
         CoreConfig config = scenario.createConfig(
@@ -82,7 +67,6 @@ final class ReplicaProcess implements Environment, History.Target {
         machine.printEvent("starts with lookahead " + config.lookahead());
         storeCredit = new StoreCredit(
                 machine.index, config.heap(), checkers.contactTimeout::getMaxMicros, checkers.reserveRequests);
-        wholeInventory = new Inventory(scenario.seatCount(), RandomCommands.CATALOG_SEATS);
         inventory = wholeInventory.getSeats();
         CatalogChecker catalog = checkers.executions.getCatalog();
         StateMachine stateMachine = catalog == null
@@ -101,7 +85,6 @@ final class ReplicaProcess implements Environment, History.Target {
         core = storage.core();
         truncationReports = new TruncationReportChecker(machine.index, core);
         executionView = checkers.executions.createView(machine.index, queuedSnapshots::remove);
-        monotonicOriginMicros = machine.getWallMicros() - context.getTime();
         roundTripMeter = new RoundTripMeter(scenario.getReplicaCount(), machine.getWallMicros());
         transport = createTransport();
         pipeline = new Pipeline(
@@ -112,48 +95,31 @@ final class ReplicaProcess implements Environment, History.Target {
                 stateMachine,
                 ExecutionListener.combineListeners(
                         executionView, checkers.feeds.startFeed(machine.index, this::isStopped)));
-        threads.forEach(SimulatedThread::wakeUp);
+        listThreads().forEach(SimulatedThread::wakeUp);
         checkers.onStarted(machine.index);
     }
 
     @Override
-    public boolean isStopped() {
-        return isStopped;
-    }
-
     LogStatus getStatus() {
         return core.getStatus();
-    }
-
-    long getMetric(Metric metric) {
-        return getStatus().metrics().getOrDefault(metric, 0L);
     }
 
     ExecutionChecker.ReplicaView getExecutionView() {
         return executionView;
     }
 
-    List<SimulatedThread<?>> listThreads() {
-        return threads;
-    }
-
     void setPaused(boolean isPaused) {
         listThreads().forEach(thread -> thread.setStalled(isPaused));
         if (!isPaused) {
-            monotonicOriginMicros -= Math.max(0, context.getTime() - suspendedAt);
-            suspendedAt = Long.MAX_VALUE;
+            resumeMonotonicClock();
         }
         transport.setPaused(isPaused);
     }
 
     /** Pauses the process, and stops its monotonic clock until it resumes. */
     void suspendMachine() {
-        suspendedAt = Math.min(suspendedAt, context.getTime());
+        suspendMonotonicClock();
         setPaused(true);
-    }
-
-    void advanceMonotonicClock(long micros) {
-        monotonicOriginMicros += micros;
     }
 
     long getClusterMicros() {
@@ -181,39 +147,12 @@ final class ReplicaProcess implements Environment, History.Target {
         pipeline.startRecovery(coordinator, through);
     }
 
+    @Override
     void stop() {
-        isStopped = true;
+        super.stop();
         transport.stop();
-        listThreads().forEach(SimulatedThread::stop);
         checkers.coverage.addCounts(core);
         checkers.times.onStopped(machine.index);
-    }
-
-    @Override
-    public <T> StageQueue<T> scheduleStage(Stage<T> stage) {
-        var thread = new SimulatedThread<>(context, machine, stage, bottleneckCosts);
-        threads.add(thread);
-        return thread;
-    }
-
-    @Override
-    public Executor createExecutorHelpers() {
-        return Runnable::run;
-    }
-
-    @Override
-    public long readMonotonicMicros() {
-        return monotonicOriginMicros + Math.min(context.getTime(), suspendedAt);
-    }
-
-    @Override
-    public void deferMessages(long delayMicros, IntPredicate isCritical) {
-        arrivals.startDeferral(hasRelayedRoute() ? 0 : delayMicros, isCritical);
-    }
-
-    @Override
-    public long readWallMicros() {
-        return machine.getWallMicros();
     }
 
     @Override
@@ -230,7 +169,7 @@ final class ReplicaProcess implements Environment, History.Target {
     public void sendMessage(Output.Transmission transmission, byte[] message) {
         arrivals.recordSend();
         bottleneckCosts.queueTransmission(transmission, () -> {
-            if (!isStopped) {
+            if (!isStopped()) {
                 checkers.onEnvelopeSent(machine.index, transmission.envelope());
                 transport.sendMessage(
                         transmission.peer(),
@@ -264,19 +203,8 @@ final class ReplicaProcess implements Environment, History.Target {
     }
 
     @Override
-    public void observeDurableOutput(Output output) {
-        for (ExecutorInput input : output.executorInputs()) {
-            checkers.onExecutorInput(machine.index, input);
-            if (input instanceof ExecutorInput.RestoreSnapshot(Snapshot snapshot)) {
-                queuedSnapshots.add(snapshot);
-            }
-        }
-    }
-
-    private Snapshot readSnapshot(CoreConfig config) {
-        var store = new SnapshotStore(machine.disk.copy(), config.identity());
-        return Objects.requireNonNull(
-                new CheckpointStore(store, store.readRoots(), config.self()).readSnapshotWithoutLog());
+    void observeExecutorInput(ExecutorInput input) {
+        checkers.onExecutorInput(machine.index, input);
     }
 
     private SimulatedTransport createTransport() {
