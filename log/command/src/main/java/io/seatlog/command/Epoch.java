@@ -64,58 +64,21 @@ public record Epoch(
 
     /** Returns the next epoch without any change. Its seal sets the start. */
     public Epoch createSuccessor() {
-        return new Epoch(
-                number + 1,
-                0,
-                members,
-                maxFailures,
-                maxFastPathFailures,
-                nextMemberId,
-                clusterVersion,
-                capacity,
-                promotion);
+        return createCopy(number + 1, 0, clusterVersion, capacity);
     }
 
     public Epoch withStartMicros(long micros) {
-        return new Epoch(
-                number,
-                micros,
-                members,
-                maxFailures,
-                maxFastPathFailures,
-                nextMemberId,
-                clusterVersion,
-                capacity,
-                promotion);
+        return createCopy(number, micros, clusterVersion, capacity);
     }
 
     /** @param newMembers members or learners of the current epoch */
     public Epoch withMembers(List<Member> newMembers, int newMaxFailures, int newMaxFastPathFailures) {
-        return new Epoch(
-                number,
-                startMicros,
-                newMembers,
-                newMaxFailures,
-                newMaxFastPathFailures,
-                findNextId(newMembers),
-                clusterVersion,
-                capacity,
-                promotion);
+        return withReplicas(newMembers, newMaxFailures, newMaxFastPathFailures, promotion);
     }
 
     /** @param newPromotion its new learners have IDs from {@link #nextMemberId} on */
     public Epoch withPromotion(Promotion newPromotion) {
-
-        return new Epoch(
-                number,
-                startMicros,
-                members,
-                maxFailures,
-                maxFastPathFailures,
-                findNextId(newPromotion.learners()),
-                clusterVersion,
-                capacity,
-                newPromotion);
+        return withReplicas(members, maxFailures, maxFastPathFailures, newPromotion);
     }
 
     /** Returns this epoch with the members that it has after its {@link #promotion}. */
@@ -126,36 +89,17 @@ public record Epoch(
         List<Member> voters = listReplicas().stream()
                 .filter(replica -> !promotion.replacedIds().contains(replica.id()))
                 .toList();
-        return withPromotion(Promotion.NONE)
-                .withMembers(voters, promotion.maxFailures(), promotion.maxFastPathFailures());
+        return withReplicas(voters, promotion.maxFailures(), promotion.maxFastPathFailures(), Promotion.NONE);
     }
 
     public Epoch withClusterVersion(int version) {
-        return new Epoch(
-                number,
-                startMicros,
-                members,
-                maxFailures,
-                maxFastPathFailures,
-                nextMemberId,
-                version,
-                capacity,
-                promotion);
+        return createCopy(number, startMicros, version, capacity);
     }
 
     public Epoch withCapacity(String key, long value) {
         var newCapacity = new TreeMap<>(capacity);
         newCapacity.put(key, value);
-        return new Epoch(
-                number,
-                startMicros,
-                members,
-                maxFailures,
-                maxFastPathFailures,
-                nextMemberId,
-                clusterVersion,
-                newCapacity,
-                promotion);
+        return createCopy(number, startMicros, clusterVersion, newCapacity);
     }
 
     /** Returns -1 if no member has {@code memberId}. */
@@ -207,8 +151,15 @@ public record Epoch(
         return members.size() - maxFailures;
     }
 
-    private int findNextId(List<Member> replicas) {
-        return replicas.stream().mapToInt(replica -> replica.id() + 1).reduce(nextMemberId, Math::max);
+    private Epoch createCopy(long newNumber, long newStartMicros, int newVersion, Map<String, Long> newCapacity) {
+        return new Epoch(newNumber, newStartMicros, members, maxFailures, maxFastPathFailures, nextMemberId, newVersion, newCapacity, promotion);
+    }
+
+    private Epoch withReplicas(List<Member> voters, int f, int e, Promotion newPromotion) {
+        int nextId = concatenate(voters, newPromotion.learners()).stream()
+                .mapToInt(replica -> replica.id() + 1)
+                .reduce(nextMemberId, Math::max);
+        return new Epoch(number, startMicros, voters, f, e, nextId, clusterVersion, capacity, newPromotion);
     }
 
     private static List<Member> concatenate(List<Member> first, List<Member> second) {
