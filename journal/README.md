@@ -59,6 +59,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [JVM options for replicas and client commands](jvm-options.md)
 - [Latency in virtual time](latency-simulation.md)
 - [Newcomers that copy first](learners.md)
+- [Old images of a retired epoch](retired-epochs.md)
 - [The log grows while nothing is decided](log-grows-without-decisions.md)
 - [Lookahead and its policy](lookahead.md)
 - [Monitoring shows stale state as current](monitoring-shows-stale-state.md)

@@ -44,7 +44,7 @@ be known to have lost records. So all n must run, and at least one on an undetec
 | A replica with an old disk and a current `cluster.toml`, such as the first of a cluster that grew from one | It votes in no epoch before that of the file. |
 | A whole machine from an old image | Clients name the latest epoch that they know, and it refuses them. |
 
-Still open: a client that has never seen a later epoch, and a removed member that was down for 10 s after its removal, which no member talks to any more.
+[Retired epochs](retired-epochs.md) has the remaining cases.
 
 ## Measurements
 
