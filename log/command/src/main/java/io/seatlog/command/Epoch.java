@@ -152,7 +152,16 @@ public record Epoch(
     }
 
     private Epoch createCopy(long newNumber, long newStartMicros, int newVersion, Map<String, Long> newCapacity) {
-        return new Epoch(newNumber, newStartMicros, members, maxFailures, maxFastPathFailures, nextMemberId, newVersion, newCapacity, promotion);
+        return new Epoch(
+                newNumber,
+                newStartMicros,
+                members,
+                maxFailures,
+                maxFastPathFailures,
+                nextMemberId,
+                newVersion,
+                newCapacity,
+                promotion);
     }
 
     private Epoch withReplicas(List<Member> voters, int f, int e, Promotion newPromotion) {

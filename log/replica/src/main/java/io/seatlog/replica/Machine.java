@@ -1,7 +1,7 @@
 package io.seatlog.replica;
 
-import io.seatlog.command.Member;
 import io.seatlog.command.Epoch;
+import io.seatlog.command.Member;
 import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.replica.pipeline.Environment;
 import io.seatlog.replica.pipeline.Stage;

@@ -1,12 +1,12 @@
 package io.seatlog.replica;
 
-import java.util.stream.Stream;
-import java.util.List;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.Member;
 import io.seatlog.transport.relay.RelayTransport;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +37,8 @@ final class PeerConnections {
                 Stream.concat(epoch.listReplicas().stream(), formerMembers.stream())
                         .filter(member -> !member.host().isEmpty())
                         .collect(Collectors.toMap(
-                                Member::id, member -> InetSocketAddress.createUnresolved(member.host(), member.peerPort()))),
+                                Member::id,
+                                member -> InetSocketAddress.createUnresolved(member.host(), member.peerPort()))),
                 id -> id < epoch.nextMemberId() && !epoch.hasReplica(id));
     }
 }

@@ -46,7 +46,8 @@ record Hello(int sender, Lane lane, long streamId) {
                 options.configurationFingerprint());
         int sender = input.readInt();
         if (!peers.acceptsSender(sender)) {
-            throw new ProtocolException("sender index is " + sender + ", expected the ID of another replica that has not been removed");
+            throw new ProtocolException(
+                    "sender index is " + sender + ", expected the ID of another replica that has not been removed");
         }
         requireEqual("receiver index", input.readInt(), options.self());
         int lane = input.readUnsignedByte();

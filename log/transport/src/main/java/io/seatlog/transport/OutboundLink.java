@@ -166,7 +166,11 @@ final class OutboundLink implements OutboundConnection.Owner {
 
     private void logUnreachable(InetSocketAddress address, String reason) {
         // The other lane would repeat each line.
-        if (key.lane() == Lane.CONSENSUS && !isHealthy() && !isClosed && !isPeerRemoved() && !eventLoop.isShuttingDown()) {
+        if (key.lane() == Lane.CONSENSUS
+                && !isHealthy()
+                && !isClosed
+                && !isPeerRemoved()
+                && !eventLoop.isShuttingDown()) {
             outageLog.logOnce("Cannot reach replica " + key.peer() + " at " + address + ": " + reason);
         }
     }

@@ -1,14 +1,14 @@
 package io.seatlog.transport;
 
-import java.util.function.IntPredicate;
-import java.util.Collections;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The latest address of each peer. Lookups run in the background, so a slow or failed one delays no connection. */
@@ -45,7 +45,8 @@ final class PeerAddresses {
     boolean acceptsSender(int memberId) {
         TransportOptions current = options;
         return !isRemoved(memberId)
-                && (current.isPeer(memberId) || memberId > Collections.max(current.addresses().keySet()));
+                && (current.isPeer(memberId)
+                        || memberId > Collections.max(current.addresses().keySet()));
     }
 
     void setPeers(TransportOptions newOptions, IntPredicate newIsRemoved) {

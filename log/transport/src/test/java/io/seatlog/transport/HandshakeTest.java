@@ -1,7 +1,5 @@
 package io.seatlog.transport;
 
-import java.nio.ByteBuffer;
-import java.util.Map;
 import static io.seatlog.transport.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +21,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +31,7 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -123,10 +123,18 @@ class HandshakeTest {
     void laterMemberReachesRemovedReplicaThatDoesNotKnowIt() throws Exception {
         CertificateAuthority authority = createAuthority("trusted");
         Node later = cluster.startNode(Transports.create(new TransportOptions(
-                cluster.clusterId, 7, 5, Map.of(5, cluster.addresses.get(1)), authority.issueCredentials(5, "b", List.of()))));
+                cluster.clusterId,
+                7,
+                5,
+                Map.of(5, cluster.addresses.get(1)),
+                authority.issueCredentials(5, "b", List.of()))));
         later.transport().updatePeers(Map.of(0, cluster.addresses.getFirst()), id -> id < 5);
         Node removed = cluster.startNode(Transports.create(new TransportOptions(
-                cluster.clusterId, 7, 0, cluster.addresses.subList(0, 1), authority.issueCredentials(0, "a", List.of()))));
+                cluster.clusterId,
+                7,
+                0,
+                cluster.addresses.subList(0, 1),
+                authority.issueCredentials(0, "a", List.of()))));
 
         later.waitUntilConnected(0, removed, Lane.CONSENSUS);
         later.transport().send(0, Lane.CONSENSUS, createMessage(9));

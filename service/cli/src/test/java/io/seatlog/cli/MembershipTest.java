@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.google.common.collect.ObjectArrays;
+import com.google.common.io.MoreFiles;
 import io.seatlog.client.Change;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
@@ -204,7 +205,9 @@ class MembershipTest {
         for (String name : List.of("osaka", "lima")) {
             requireSuccess(runCommand("member", "add", name + "=127.0.0.1", "--base-port", findFreePort()));
             startServer(name, 1);
-            while (!runCommand("member", "list").output().matches("(?s).*%s +\\S+ +SERVING +\\d +voter +complete.*".formatted(name))) {
+            while (!runCommand("member", "list")
+                    .output()
+                    .matches("(?s).*%s +\\S+ +SERVING +\\d +voter +complete.*".formatted(name))) {
                 Thread.sleep(100);
             }
         }
@@ -226,22 +229,32 @@ class MembershipTest {
         // After a change of the epoch, only a snapshot and the peers' feeds have that hold.
         requireSuccess(runCommand("member", "add", "osaka=127.0.0.1", "--base-port", findFreePort()));
         requireSuccess(runCommand("member", "remove", "osaka"));
+        startServer("sydney", 1);
+        requireSuccess(runCommand("status", "--wait", "2m"));
+        stopServer("sydney");
+        MoreFiles.deleteRecursively(directory.resolve("sydney/feed"));
         ClusterConfig config = ConfigFile.loadConfig(deployment.configFile);
         int closedPort = findFreePort();
         List<ReplicaConfig> withoutPeerFeeds = config.replicas().stream()
                 .map(replica -> replica.name().equals("sydney")
                         ? replica
                         : new ReplicaConfig(
-                                replica.name(), replica.host(), replica.peerPort(), closedPort + config.getMemberId(replica.name()), replica.httpPort()))
+                                replica.name(),
+                                replica.host(),
+                                replica.peerPort(),
+                                closedPort + config.getMemberId(replica.name()),
+                                replica.httpPort()))
                 .toList();
         servers.put(
-                "sydney", SeatServer.start(config.withReplicas(withoutPeerFeeds), "sydney", directory.resolve("sydney")));
+                "sydney",
+                SeatServer.start(config.withReplicas(withoutPeerFeeds), "sydney", directory.resolve("sydney")));
         requireSuccess(runCommand("status", "--wait", "2m"));
 
         CliResult refused = runCommand("member", "remove", "tokyo", "frankfurt");
 
         assertThat(refused.exitCode()).isEqualTo(ExitCode.REFUSED);
-        assertThat(refused.errors()).contains("must have the whole history, but these are down or still copy it: sydney");
+        assertThat(refused.errors())
+                .contains("must have the whole history, but these are down or still copy it: sydney");
         restartServer("sydney", 1);
         while (runCommand("member", "remove", "tokyo", "frankfurt").exitCode() == ExitCode.REFUSED) {
             Thread.sleep(200);
@@ -274,8 +287,10 @@ class MembershipTest {
         }
     }
 
-    private static HttpResponse<String> sendRequest(ReplicaConfig replica, String path, String minEpoch) throws Exception {
-        var request = HttpRequest.newBuilder(URI.create("http://%s:%d%s".formatted(replica.host(), replica.httpPort(), path)))
+    private static HttpResponse<String> sendRequest(ReplicaConfig replica, String path, String minEpoch)
+            throws Exception {
+        var request = HttpRequest.newBuilder(
+                        URI.create("http://%s:%d%s".formatted(replica.host(), replica.httpPort(), path)))
                 .header("seatlog-min-epoch", minEpoch)
                 .build();
         try (var client =

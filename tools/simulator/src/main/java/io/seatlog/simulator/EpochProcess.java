@@ -1,6 +1,5 @@
 package io.seatlog.simulator;
 
-import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.Epoch;
@@ -11,7 +10,6 @@ import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
 import io.seatlog.command.chunk.ChunkStore.WritePace;
 import io.seatlog.core.checkpoint.CheckpointEvent;
-import io.seatlog.core.checkpoint.CheckpointStore;
 import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
@@ -22,25 +20,15 @@ import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Seal;
 import io.seatlog.core.protocol.runtime.Output;
-import io.seatlog.model.RandomCommands;
 import io.seatlog.replica.ReplicaStorage;
 import io.seatlog.replica.pipeline.DurableStore;
-import io.seatlog.replica.pipeline.Environment;
 import io.seatlog.replica.pipeline.Pipeline;
-import io.seatlog.replica.pipeline.Stage;
-import io.seatlog.replica.pipeline.StageQueue;
-import io.seatlog.storage.SnapshotStore;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +43,6 @@ final class EpochProcess extends SimulatedProcess {
 
     /** That of the last input that was released to the executor. */
     private Epoch inputEpoch;
-
 
     EpochProcess(Machine machine, CoreConfig config, EpochObserver observer, Network network) {
         super(machine);
@@ -113,7 +100,8 @@ final class EpochProcess extends SimulatedProcess {
                                 + envelope.epoch().number(),
                         envelope.messages());
         arrivals.addArrival(
-                senderId, () -> observer.bugs.deliverEnvelope(senderId, envelope, machine.index, pipeline, packet.length));
+                senderId,
+                () -> observer.bugs.deliverEnvelope(senderId, envelope, machine.index, pipeline, packet.length));
     }
 
     @Override

@@ -1,16 +1,12 @@
 package io.seatlog.simulator;
 
-import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
-import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
-import io.seatlog.core.checkpoint.CheckpointStore;
 import io.seatlog.core.execution.ExecutorInput;
-import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
@@ -21,23 +17,12 @@ import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.Output;
-import io.seatlog.model.RandomCommands;
 import io.seatlog.replica.ReplicaStorage;
-import io.seatlog.replica.pipeline.Environment;
 import io.seatlog.replica.pipeline.Pipeline;
-import io.seatlog.replica.pipeline.Stage;
-import io.seatlog.replica.pipeline.StageQueue;
 import io.seatlog.seats.SeatInventory;
-import io.seatlog.storage.SnapshotStore;
 import io.seatlog.transport.Transport.Lane;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** A process of a cluster with fixed members, with a relay and all checkers. */

@@ -1,9 +1,9 @@
 package io.seatlog.core.model;
 
-import io.seatlog.command.Member;
-import java.util.List;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.EpochSupport;
+import io.seatlog.command.Member;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package io.seatlog.replica.pipeline;
 
-import io.seatlog.command.Member;
-import java.util.List;
 import io.seatlog.command.Epoch;
+import io.seatlog.command.Member;
 import io.seatlog.core.protocol.runtime.Output;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 

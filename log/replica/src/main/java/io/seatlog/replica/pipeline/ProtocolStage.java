@@ -278,7 +278,8 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         for (Output.Transmission transmission : output.transmissions()) {
             // The notices to former members never end.
             if (epoch.hasReplica(transmission.peer())
-                    && criticalPeers.classifyEnvelope(transmission.peer(), transmission.envelope()) == Urgency.EXCEPTIONAL) {
+                    && criticalPeers.classifyEnvelope(transmission.peer(), transmission.envelope())
+                            == Urgency.EXCEPTIONAL) {
                 exceptionalUntilMicros = coreMonotonicMicros + EXCEPTIONAL_HOLD_MICROS;
             }
         }

@@ -1,10 +1,10 @@
 package io.seatlog.server.membership;
 
-import io.seatlog.config.ReplicaConfig;
-import io.seatlog.command.Member;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.EpochSupport;
+import io.seatlog.command.Member;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 

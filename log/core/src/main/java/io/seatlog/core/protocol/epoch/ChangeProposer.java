@@ -1,7 +1,5 @@
 package io.seatlog.core.protocol.epoch;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static java.util.stream.Collectors.joining;
 
 import io.seatlog.command.ChangeResult;
@@ -18,6 +16,7 @@ import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.rejoin.Rejoin;
 import io.seatlog.core.protocol.results.ExecutorFeed;
 import io.seatlog.core.protocol.runtime.Outbox;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one change at a time from its request to its seal. It first asks the continuing members, and answers such queries. */

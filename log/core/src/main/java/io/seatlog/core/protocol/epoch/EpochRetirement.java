@@ -1,6 +1,5 @@
 package io.seatlog.core.protocol.epoch;
 
-import java.util.stream.Stream;
 import io.seatlog.command.Epoch;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
@@ -18,6 +17,7 @@ import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
