@@ -129,6 +129,11 @@ final class BenchCommand implements Callable<Integer> {
                     "For platform: first load N events of about 2000 seats, 45%% sold. Default: 250000, or 2500 in a scenario.")
     private @Nullable Integer eventCount;
 
+    @Option(
+            names = "--load-only",
+            description = "For platform, with --config: load the events and exit. The next run uses them.")
+    private boolean isLoadOnly;
+
     @Option(names = "--even", description = "For platform: spread the commands evenly over all events.")
     private boolean isEven;
 
@@ -277,6 +282,16 @@ final class BenchCommand implements Callable<Integer> {
         if (!allowsInventoryChanges) {
             requireTestCluster();
         }
+        if (isLoadOnly) {
+            if (!(options.load() instanceof LoadSource.Generated load && load.profile() == WorkloadProfile.PLATFORM)) {
+                throw new ParameterException(spec.commandLine(), "--load-only requires --workload platform");
+            }
+            Bench.prepareCatalog(
+                    Objects.requireNonNull(configFile),
+                    load.eventCount(),
+                    new ProgressPrinter(spec.commandLine().getErr()));
+            return ExitCode.OK;
+        }
         SoftHeapLimit.startAdjusting(
                 options.load() instanceof LoadSource.Generated load
                         ? HeapReservation.computeGarbageBytes(
@@ -338,7 +353,7 @@ final class BenchCommand implements Callable<Integer> {
 
     private BenchOptions createOptions(Scenario scenario) throws IOException {
         rejectCombination("--trace", "--workload", "--rate", "--duration", "--region");
-        requireOption("--config", "--histories", "--region", "--reader-addresses");
+        requireOption("--config", "--histories", "--region", "--reader-addresses", "--load-only");
         requireOption("--start-at", "--region");
         requireOption("--region", "--start-at", "--fallbacks");
         rejectCombination("--region", "--scenario", "--faults", "--random-faults");

@@ -17,6 +17,7 @@ import io.seatlog.bench.report.TextReport;
 import io.seatlog.bench.workload.WorkloadProfile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -44,6 +45,29 @@ class PlatformBenchTest {
         assertThat(report.statusCounts()).containsEntry("INVALID", 0L);
         assertThat(report.successfulHoldsPerSecond()).isPositive();
         return report;
+    }
+
+    @Test
+    void onlyOneRunUsesAPreparedCatalogAndEachReportsItsPhases() throws Exception {
+        Path configFile = directory.resolve("cluster.toml");
+        List<String> progress = new ArrayList<>();
+        var listener = new BenchListener() {
+            @Override
+            public void onPhase(String description) {
+                progress.add(description);
+            }
+        };
+        try (var _ = new InProcessCluster(directory, 10, 16, "sydney")) {
+            Bench.prepareCatalog(configFile, 1, listener);
+            for (int run = 1; run <= 2; run++) {
+                BenchReport report = Bench.runBenchmark(
+                        new BenchOptions(LOAD).withCluster(new ClusterSource.Existing(configFile)), listener);
+                assertThat(report.check().verdict()).isEqualTo(Verdict.CLEAN);
+                assertThat(progress).filteredOn("Creating 1 events"::equals).hasSize(run);
+                assertThat(report.phases().get("sydney").slowestMs().get("proposal_sync"))
+                        .isPositive();
+            }
+        }
     }
 
     @Test

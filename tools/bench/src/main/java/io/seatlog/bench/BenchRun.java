@@ -243,11 +243,7 @@ final class BenchRun {
     }
 
     private PlatformWorkload loadPlatform(LoadSource.Generated load) throws IOException, InterruptedException {
-        try (var network = new ClientNetwork(cluster, false);
-                var loader = new CatalogLoader(
-                        new ClientOptions(network.createEndpoints(0))
-                                .withCredentials(ClusterCredentials.loadCredentials(config)),
-                        listener::onPhase)) {
+        try (CatalogLoader loader = Bench.openLoader(cluster, listener)) {
             PlatformCatalog catalog = share == null
                     ? loader.loadCatalog(load.eventCount())
                     : loader.loadSharedCatalog(

@@ -44,6 +44,9 @@ public final class CatalogLoader implements AutoCloseable {
     private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(200);
     private static final long FIRST_LOCK_EVENT_ID = 1L << 52;
 
+    /** The version of a run's marker while its catalog is complete and unused. */
+    private static final long PREPARED_VERSION = 2;
+
     private record Reply(long tag, CatalogResponse response) {}
 
     private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
@@ -59,12 +62,20 @@ public final class CatalogLoader implements AutoCloseable {
         client = new CatalogBatchClient(options, (tag, response, _) -> replies.add(new Reply(tag, response)));
     }
 
-    /**
-     * Archives the events of the previous run on this cluster, and loads new ones under unused IDs.
-     *
-     * <p>A run marks its range of IDs with an event of one seat, whose opening time gives the number of its events.
-     */
+    /** Loads a catalog for the next {@link #loadCatalog}, which may be on a copy of the data directories. */
+    public void prepareCatalog(int eventCount) throws IOException, InterruptedException {
+        long markerId = loadCatalog(eventCount, false).getEventId(0) - 1;
+        executeCommand(new OpenEvent(markerId, PREPARED_VERSION - 1, CatalogLimits.MAX_TIME_MS - eventCount));
+    }
+
+    /** Takes a prepared catalog of this size. Otherwise archives the previous run's events, and loads new ones under unused IDs. */
     public PlatformCatalog loadCatalog(int eventCount) throws IOException, InterruptedException {
+        return loadCatalog(eventCount, true);
+    }
+
+    /** A run marks its range of IDs with an event of one seat, whose opening time gives the number of its events. */
+    private PlatformCatalog loadCatalog(int eventCount, boolean takesPrepared)
+            throws IOException, InterruptedException {
         long runNumber = 0;
         long previousCount = 0;
         long previousMarkerId = 0;
@@ -77,6 +88,13 @@ public final class CatalogLoader implements AutoCloseable {
                 previousMarkerId = markerId;
             } else if (marker.getStatus() == Status.EVENT_NOT_FOUND) {
                 break;
+            }
+        }
+        if (takesPrepared && previousCount == eventCount) {
+            var take = new OpenEvent(previousMarkerId, PREPARED_VERSION, CatalogLimits.MAX_TIME_MS - eventCount);
+            if (executeCommand(take).getStatus() == Status.OK) {
+                progress.accept("Using the prepared catalog");
+                return new PlatformCatalog(eventCount, previousMarkerId / PlatformCatalog.EVENT_IDS_PER_RUN);
             }
         }
         executeCommands(
