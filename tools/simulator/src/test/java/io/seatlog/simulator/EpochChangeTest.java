@@ -172,6 +172,8 @@ class EpochChangeTest {
             changeEpoch(planMembers(0, 1, 2));
 
             isolateHosts(0b001, 15 * SECOND);
+            // No notice may still be in transit.
+            advanceTime(SECOND);
             getHost(0).configuredEpochNumber = 2;
             restoreDisk(0, oldDisk);
             advanceTime(10 * SECOND);
@@ -364,7 +366,7 @@ class EpochChangeTest {
     }
 
     @Test
-    void everyCommandOfAContinuingMemberExecutesWithinTheTargetDelay() {
+    void everyCommandOfAContinuingMemberExecutesWithinThreeAndAHalfRoundTrips() {
         runScript(3, () -> {
             var latencies = new LongSummaryStatistics();
             List<Outcome> outcomes = new ArrayList<>();
@@ -374,12 +376,12 @@ class EpochChangeTest {
             changeEpoch(planMembers(0, 1, 2, 3, 4));
             changeEpoch(planMembers(0, 1, 3, 4, 5));
             changeEpoch(planMembers(0, 1, 5));
-            advanceTime(2 * SECOND);
+            advanceTime(3 * SECOND);
             isStopped[0] = true;
             advanceTime(2 * SECOND);
 
             assertThat(outcomes).hasSizeGreaterThan(1000).containsOnly(Outcome.EXECUTED);
-            assertThat(latencies.getMax()).isLessThan(1500 * MILLISECOND);
+            assertThat(latencies.getMax()).isLessThan(700 * MILLISECOND);
         });
     }
 

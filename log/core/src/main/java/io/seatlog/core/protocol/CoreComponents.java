@@ -2,7 +2,6 @@ package io.seatlog.core.protocol;
 
 import io.seatlog.command.Epoch;
 import io.seatlog.command.LogStatus;
-import io.seatlog.command.Member;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
@@ -57,7 +56,6 @@ import io.seatlog.core.protocol.runtime.Counters;
 import io.seatlog.core.protocol.runtime.Inbox;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.store.InstanceStore;
-import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -264,8 +262,7 @@ final class CoreComponents {
     /** Starts in the successor of {@code seal}, with the log, clock and executor of {@code previous}. */
     void continueFrom(CoreComponents previous, Seal seal, boolean hasState) {
         Epoch previousEpoch = previous.config.getEpoch();
-        List<Member> members = seal.successor().members();
-        int[] previousIndexes = members.stream()
+        int[] previousIndexes = seal.successor().members().stream()
                 .mapToInt(member -> previousEpoch.findIndex(member.id()))
                 .toArray();
         if (previous.readiness.getState() == LogStatus.State.STOPPING) {
@@ -280,11 +277,7 @@ final class CoreComponents {
         admission.continueFrom(previous.admission);
         checkpoints.continueFrom(previous.checkpoints, hasState);
         backlogLimit.recordProgress();
-        detector.start();
-        // Every command would wait until these peers, which rejoin first, had been silent for long enough.
-        detector.getPeers()
-                .forEach(peer -> peer.isSuspected =
-                        !seal.hasFounder(members.get(peer.index).id()));
+        detector.startEpoch(previous.detector, seal);
         allocator.start();
         snapshots.start();
         retirement.notifyAbsentReplicas();

@@ -35,6 +35,13 @@ final class ClockJumpFilter {
         this.majoritySize = majoritySize;
     }
 
+    void continuePeer(ClockJumpFilter previous, int previousIndex, int peer) {
+        Bound bound = previous.boundsByPeer.get(previousIndex);
+        if (bound != null) {
+            boundsByPeer.put(peer, bound);
+        }
+    }
+
     void recordSample(int peer, long maxOffset, long now) {
         boundsByPeer.put(peer, new Bound(now, maxOffset));
     }

@@ -103,7 +103,7 @@ public final class ClusterClock {
     }
 
     /**
-     * Takes over the time of the previous epoch. The samples are taken anew, since the majority is another.
+     * Takes over the time of the previous epoch. The samples of the voters that stay remain valid, and count for the new majority.
      *
      * @param previousIndexes by voter, its index as a voter of the previous epoch, or -1
      */
@@ -122,10 +122,20 @@ public final class ClusterClock {
         lackedMajorityAt = monotonicMicros;
         for (int peer = 0; peer < previousIndexes.length; peer++) {
             if (previousIndexes[peer] >= 0) {
-                reportedMicrosByPeer[peer] = previous.reportedMicrosByPeer[previousIndexes[peer]];
-                minRoundTripByPeer[peer] = previous.minRoundTripByPeer[previousIndexes[peer]];
+                continuePeer(previous, previousIndexes[peer], peer);
             }
         }
+    }
+
+    private void continuePeer(ClusterClock previous, int previousIndex, int peer) {
+        reportedMicrosByPeer[peer] = previous.reportedMicrosByPeer[previousIndex];
+        minRoundTripByPeer[peer] = previous.minRoundTripByPeer[previousIndex];
+        Sample sample = previous.samplesByPeer.get(previousIndex);
+        if (sample != null) {
+            samplesByPeer.put(peer, sample);
+            sampledPeers.add(peer);
+        }
+        jumpFilter.continuePeer(previous.jumpFilter, previousIndex, peer);
     }
 
     public long getConnectMicros() {

@@ -17,6 +17,7 @@ import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ public final class EpochRetirement {
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
+    private final EarlyEnvelopes earlyEnvelopes;
     private final Map<Integer, Long> notifiedAtById = new HashMap<>();
 
     private @Nullable Seal closingSeal;
@@ -77,6 +79,7 @@ public final class EpochRetirement {
         this.detector = detector;
         this.clock = clock;
         this.outbox = outbox;
+        earlyEnvelopes = new EarlyEnvelopes(config.heap().getMaxDeferredBytes());
     }
 
     public void onSealed(Seal seal) {
@@ -108,8 +111,15 @@ public final class EpochRetirement {
         boolean isForeign = envelope.epoch().number() != epoch.number();
         if (removingSeal != null ? envelope.epoch().number() < findLatestNumber() : isForeign && noticedSeal == null) {
             notifyReplica(senderId);
+        } else if (removingSeal == null && envelope.epoch().number() == epoch.number() + 1) {
+            earlyEnvelopes.addEnvelope(senderId, envelope);
         }
         return isForeign;
+    }
+
+    /** Passes on what has arrived of the next epoch, with the member ID of each sender. */
+    public void deliverEarlyEnvelopes(BiConsumer<Integer, Envelope> receiver) {
+        earlyEnvelopes.deliverEnvelopes(receiver);
     }
 
     private long findLatestNumber() {

@@ -7,6 +7,7 @@ import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.LogPosition;
+import io.seatlog.core.model.Seal;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.runtime.Counters;
 import io.seatlog.core.protocol.runtime.Timeouts;
@@ -30,6 +31,8 @@ public final class FailureDetector {
     /** Since when this replica has been running and connected, and so able to judge the silence of others. */
     private long observingSince;
 
+    private long assumesQuorumUntil;
+
     public FailureDetector(CoreConfig config, ClusterClock clock, Counters counters) {
         this.config = config;
         this.clock = clock;
@@ -46,6 +49,27 @@ public final class FailureDetector {
 
     public void start() {
         startedAt = clock.getMonotonicMicros();
+    }
+
+    /**
+     * Starts in the successor of {@code seal}, in place of {@link #start}. Its founders stay in contact, which new heartbeats would
+     * take a round trip to show. Every command would also wait until the others, which rejoin first, had been silent for long enough.
+     */
+    public void startEpoch(FailureDetector previous, Seal seal) {
+        start();
+        peers.forEach(
+                peer -> peer.isSuspected = !seal.hasFounder(config.getEpoch().getMemberId(peer.index)));
+        int contactMask = getPeerMask(peer -> !peer.isSuspected
+                && previous.isMemberInContact(config.getEpoch().getMemberId(peer.index)));
+        if (seal.hasFounder(config.membership().memberId())
+                && config.thresholds().isQuorum(contactMask | 1 << config.self())) {
+            assumesQuorumUntil = startedAt + Timeouts.CONTACT;
+        }
+    }
+
+    private boolean isMemberInContact(int memberId) {
+        int index = config.getEpoch().findReplicaIndex(memberId);
+        return index >= 0 && index != config.self() && getPeer(index).isInContact(clock.getMonotonicMicros());
     }
 
     /** Returns the learners, which no quorum, suspicion or clock counts. */
@@ -182,7 +206,8 @@ public final class FailureDetector {
 
     /** Whether this replica and the voters in two-way contact with it are a quorum. */
     public boolean hasQuorum() {
-        return config.thresholds().isQuorum(getContactMask() | 1 << config.self());
+        return config.thresholds().isQuorum(getContactMask() | 1 << config.self())
+                || clock.getMonotonicMicros() < assumesQuorumUntil;
     }
 
     /** Like {@link #hasQuorum}, but also counts the peers that do not vote yet. */
