@@ -118,7 +118,8 @@ final class BatchTask {
     }
 
     private void decodeBatch(OrderedBatch batch, DeduplicationTable table) {
-        commands.load(batch.batch());
+        // The executing thread would otherwise decode the keys.
+        commands.load(batch.batch()).getAllKeys();
         timestampMicros = batch.timestampMicros();
         entryCount = batch.countCommands();
         commandIndexes = batch.listCommandIndexes();

@@ -1,5 +1,8 @@
 package io.seatlog.command;
 
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -74,6 +77,54 @@ class BatchTest {
         assertThat(decodeCommands(reader, batch)).isEqualTo(commands);
         assertThat(decodeCommands(reader, tail)).isEqualTo(commands.subList(splitIndex, commands.size()));
         assertThat(Batch.concatenate(List.of(head, tail))).isEqualTo(batch);
+    }
+
+    @Property(tries = 3_000, seed = "2")
+    void judgesDamagedBatchLikeBytewiseDecoding(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        byte[] data = encodeCommands(Collections.nCopies(4, new PlainCommand(1, 2, List.of(9L, 8L), "p".repeat(12))))
+                .data();
+        int start = random.nextInt(data.length);
+        for (int offset = start; offset < Math.min(data.length, start + random.nextInt(1, 40)); offset++) {
+            data[offset] = (byte) (random.nextInt(4) == 0 ? random.nextInt(4) : random.nextInt(128, 256));
+        }
+        var batch = new Batch(data, 4);
+        List<PlainCommand> expected;
+        try {
+            expected = decodeBytewise(batch);
+        } catch (IllegalArgumentException _) {
+            assertThatIllegalArgumentException().isThrownBy(() -> new BatchReader().load(batch));
+            return;
+        }
+        assertThat(decodeCommands(new BatchReader(), batch)).isEqualTo(expected);
+    }
+
+    private static List<PlainCommand> decodeBytewise(Batch batch) {
+        var input = ByteReader.wrap(batch.data());
+        List<PlainCommand> commands = new ArrayList<>();
+        while (commands.size() < batch.commandCount()) {
+            long idHigh = input.readLong();
+            long idLow = input.readLong();
+            List<Long> keys = new ArrayList<>();
+            for (int keyCount = input.readCount(); keys.size() < keyCount; ) {
+                keys.add(input.readSignedVarint() + (keys.isEmpty() ? 0 : keys.getLast()));
+            }
+            commands.add(new PlainCommand(
+                    idHigh, idLow, keys, new String(input.readBytes(input.readCount()), StandardCharsets.ISO_8859_1)));
+        }
+        if (input.getRemaining() > 0) {
+            throw new IllegalArgumentException(input.getRemaining() + " bytes remain");
+        }
+        return commands;
+    }
+
+    @Test
+    void rejectsKeyOfElevenBytesAtLoad() {
+        byte[] data = HexFormat.of().parseHex("00".repeat(16) + "01" + "80".repeat(10) + "01" + "20" + "00".repeat(32));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new BatchReader().load(new Batch(data, 1)))
+                .withMessageContaining("longer than 10 bytes");
     }
 
     @Test
