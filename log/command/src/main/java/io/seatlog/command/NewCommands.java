@@ -1,7 +1,5 @@
 package io.seatlog.command;
 
-import java.util.Arrays;
-
 /** The commands of one batch that execute, which excludes retries and expired requests, and their results. Reusable, and not thread-safe. */
 public final class NewCommands {
     private final BatchReader reader;
@@ -49,10 +47,6 @@ public final class NewCommands {
     /** Returns the index in the batch of the command at {@code position}, which is below {@link #getCount}. */
     public int getCommandIndex(int position) {
         return commandIndexes[position];
-    }
-
-    public int[] copyCommandIndexes() {
-        return Arrays.copyOf(commandIndexes, count);
     }
 
     /** Returns {@link #getReader}, moved to the command at {@code position}. */

@@ -41,20 +41,12 @@ public interface StateMachine {
     default void prefetchKeys(long[] keys, int keyCount) {}
 
     /**
-     * Like {@link #prefetchKeys}, for a state machine that needs the payloads. {@link #execute} next receives {@code commands}, moved
-     * to some of the ascending {@code commandIndexes}.
-     */
-    default void prefetchCommands(BatchReader commands, int[] commandIndexes) {
-        prefetchKeys(commands.getAllKeys(), commands.getTotalKeyCount());
-    }
-
-    /**
      * Returns a new processor, through which a replica executes commands; it reuses a few of them. Override this to move decoding
      * and encoding off the executing thread. The results must equal those of {@link #execute}.
      */
     default BatchProcessor createBatchProcessor() {
         return commands -> {
-            prefetchCommands(commands.getReader(), commands.copyCommandIndexes());
+            prefetchKeys(commands.getReader().getAllKeys(), commands.getReader().getTotalKeyCount());
             for (int position = 0; position < commands.getCount(); position++) {
                 execute(commands.moveTo(position), commands.getTimestampMicros(), commands.getResultWriter());
                 commands.endResult();

@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.StateMachine;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,11 @@ final class MistimedStateMachine {
         if (bug != PlantedBug.TTL_FROM_TIMESTAMP && bug != PlantedBug.EARLY_EXPIRY && bug != PlantedBug.LATE_EXPIRY) {
             return stateMachine;
         }
-        return Reflection.newProxy(StateMachine.class, (_, method, arguments) -> {
+        return Reflection.newProxy(StateMachine.class, (proxy, method, arguments) -> {
+            if (method.getName().equals("createBatchProcessor")) {
+                // The default processor passes each command to the proxy.
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+            }
             if (!method.getName().equals("execute")) {
                 return invokeMethod(stateMachine, method, arguments);
             }
