@@ -1,5 +1,6 @@
 package io.seatlog.cli;
 
+import java.nio.file.Path;
 import io.seatlog.cluster.PidFile;
 import io.seatlog.cluster.ReplicaProgram;
 import io.seatlog.config.ClusterConfig;
@@ -80,7 +81,8 @@ final class ServerCommand implements Callable<Integer> {
         }
         logIdentity(config, name);
         long seatCount = config.getSeatCount() + config.getCatalogSeats();
-        SoftHeapLimit.startAdjusting(() -> estimateStateBytes(seatCount));
+        Path checkpoint = replica.dataDirectory.resolve(StorageFiles.SNAPSHOT_DATA);
+        SoftHeapLimit.startAdjusting(() -> estimateStateBytes(seatCount, checkpoint.toFile().length()));
 
         Files.createDirectories(replica.dataDirectory);
         if (confirmation.isGiven) {
@@ -102,11 +104,7 @@ final class ServerCommand implements Callable<Integer> {
     }
 
     /** The file also grows while a peer's checkpoint arrives. It can hold much more than the state, such as stored results. */
-    private long estimateStateBytes(long seatCount) {
-        long fileBytes = replica.dataDirectory
-                .resolve(StorageFiles.SNAPSHOT_DATA)
-                .toFile()
-                .length();
+    static long estimateStateBytes(long seatCount, long fileBytes) {
         return Math.min(HEAP_BYTES_PER_CHECKPOINT_BYTE * fileBytes, HEAP_BYTES_PER_SEAT * seatCount);
     }
 

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 final class BackupCache implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BackupCache.class);
     private static final String FILE_NAME = "reader.backup";
-    private static final String NEW_FILE_NAME = "reader.download";
+    private static final String BASE_FILE_NAME = "reader.base";
 
     /** A voter takes up to 10 s for its checkpoint. */
     private static final int CHUNK_TIMEOUT_SECONDS = 15;
@@ -55,13 +55,14 @@ final class BackupCache implements AutoCloseable {
 
     /** Returns a backup with every command that was acknowledged before this call, whose results a quorum has confirmed. */
     BackupParts downloadBackup(Channel voter) throws IOException {
-        try (var leftovers = Files.newDirectoryStream(Files.createDirectories(directory), NEW_FILE_NAME + "*")) {
-            for (Path leftover : leftovers) {
-                Files.delete(leftover);
-            }
+        Path file = Files.createDirectories(directory).resolve(FILE_NAME);
+        Path baseFile = directory.resolve(BASE_FILE_NAME);
+        // While the base exists, the other file is from a download that has failed.
+        if (Files.notExists(baseFile) && Files.exists(file)) {
+            Files.move(file, baseFile);
         }
-        Path file = directory.resolve(FILE_NAME);
-        BackupParts base = findBase(file);
+        Files.deleteIfExists(file);
+        BackupParts base = findBase(baseFile);
         BlockingClientCall<?, BackupChunk> call = BackupsGrpc.newBlockingV2Stub(voter)
                 .download(DownloadRequest.newBuilder()
                         .setRequireConfirmedResults(true)
@@ -74,17 +75,27 @@ final class BackupCache implements AutoCloseable {
                 return chunk == null ? endOfData() : chunk;
             }
         };
-        BackupFile written = BackupFile.writeFile(
-                directory.resolve(NEW_FILE_NAME), base == null ? chunks : base.completeDownload(chunks));
-        checkArgument(written.header().getHorizonMicros() != 0, "the backup has no horizon_micros; upgrade the voter");
-        return new BackupParts(Files.move(written.path(), file, StandardCopyOption.ATOMIC_MOVE));
+        var parts = new BackupParts(file, base == null ? chunks : base.completeDownload(chunks));
+        checkArgument(
+                parts.getFile().header().getHorizonMicros() != 0,
+                "the backup has no horizon_micros; upgrade the voter");
+        Files.deleteIfExists(baseFile);
+        return parts;
     }
 
-    private static @Nullable BackupParts findBase(Path file) {
+    /** Returns the size of the backup that is loaded, or about to be. */
+    static long countBytes(Path directory) {
+        return Math.max(
+                directory.resolve(FILE_NAME).toFile().length(),
+                directory.resolve(BASE_FILE_NAME).toFile().length());
+    }
+
+    private static @Nullable BackupParts findBase(Path file) throws IOException {
         try {
             return Files.exists(file) ? new BackupParts(file) : null;
         } catch (IOException | IllegalArgumentException exception) {
             LOG.warn("Downloading a whole backup, since the previous one is unusable: {}", exception.toString());
+            Files.delete(file);
             return null;
         }
     }

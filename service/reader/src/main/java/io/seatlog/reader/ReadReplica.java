@@ -188,6 +188,11 @@ public final class ReadReplica implements AutoCloseable {
         return (lagMicros == null ? reader : reader.setStalenessMs(lagMicros / 1000)).build();
     }
 
+    /** Returns the size of the backup in a reader's directory, which grows during its first download. */
+    public static long countBackupBytes(Path dataDirectory) {
+        return BackupCache.countBytes(dataDirectory);
+    }
+
     public int getGrpcPort() {
         return frontEnd.getGrpcPort();
     }

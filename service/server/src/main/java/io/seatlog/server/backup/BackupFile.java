@@ -1,5 +1,7 @@
 package io.seatlog.server.backup;
 
+import java.io.OutputStream;
+import com.google.common.io.CountingOutputStream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -79,14 +81,7 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
                 temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try {
             try (var channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-                var output = new BufferedOutputStream(Channels.newOutputStream(channel));
-                var hashedOutput = new HashingOutputStream(Hashing.sha256(), output);
-                hashedOutput.write(FIRST_LINE);
-                while (chunks.hasNext()) {
-                    chunks.next().writeDelimitedTo(hashedOutput);
-                }
-                output.write(hashedOutput.hash().asBytes());
-                output.flush();
+                writeChunks(Channels.newOutputStream(channel), chunks, (_, _) -> {});
                 channel.force(true);
             }
             BackupFile written = verifyFile(temporaryFile);
@@ -98,6 +93,23 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
+    }
+
+    /** Returns the checksum. {@code chunkConsumer} also receives the offset at which the chunk ends. */
+    static HashCode writeChunks(OutputStream file, Iterator<BackupChunk> chunks, ObjLongConsumer<BackupChunk> chunkConsumer)
+            throws IOException {
+        var output = new CountingOutputStream(new BufferedOutputStream(file));
+        var hashedOutput = new HashingOutputStream(Hashing.sha256(), output);
+        hashedOutput.write(FIRST_LINE);
+        while (chunks.hasNext()) {
+            BackupChunk chunk = chunks.next();
+            chunk.writeDelimitedTo(hashedOutput);
+            chunkConsumer.accept(chunk, output.getCount());
+        }
+        HashCode checksum = hashedOutput.hash();
+        output.write(checksum.asBytes());
+        output.flush();
+        return checksum;
     }
 
     /** @throws IllegalArgumentException if the file is not a backup, or is damaged or truncated */

@@ -1,5 +1,10 @@
 package io.seatlog.server.backup;
 
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
+import com.google.common.collect.PeekingIterator;
+import io.seatlog.api.backup.BackupHeader;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
@@ -29,10 +34,33 @@ public final class BackupParts extends AbstractList<byte[]> {
 
     /** @throws IllegalArgumentException if the file is not a backup, or is damaged or truncated */
     public BackupParts(Path path) throws IOException {
-        file = BackupFile.readFile(path, (chunk, endOffset) -> {
+        file = BackupFile.readFile(path, this::addPart);
+    }
+
+    /**
+     * Writes {@code download} to a new file, in one pass instead of the three of {@link BackupFile#writeFile} and the other
+     * constructor. The file is not durable, and each part is verified only when it is accessed.
+     */
+    public BackupParts(Path path, Iterator<BackupChunk> download) throws IOException {
+        PeekingIterator<BackupChunk> chunks = Iterators.peekingIterator(download);
+        checkArgument(chunks.hasNext() && chunks.peek().hasHeader(), "the download has no header");
+        BackupHeader header = chunks.peek().getHeader();
+        Files.createFile(path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        try (OutputStream output = Files.newOutputStream(path)) {
+            file = new BackupFile(path, header, BackupFile.writeChunks(output, chunks, this::addPart).toString());
+        }
+        checkArgument(
+                names.size() == header.getPartCount(),
+                "the download has %s parts; expected %s",
+                names.size(),
+                header.getPartCount());
+    }
+
+    private void addPart(BackupChunk chunk, long endOffset) {
+        if (!chunk.hasHeader()) {
             names.add(Chunk.identifyContent(chunk.getPart().toByteArray()));
             offsets.put(names.getLast(), endOffset - chunk.getPart().size());
-        });
+        }
     }
 
     public BackupFile getFile() {
