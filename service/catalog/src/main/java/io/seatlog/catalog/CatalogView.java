@@ -20,6 +20,9 @@ public interface CatalogView {
     /** Returns a number that differs whenever the event or a section of it may have changed, other than by time. */
     long getChangeCount(long eventId);
 
+    /** Whether the change with a number from {@link #getChangeCount} is still in progress, so that a read would wait for it. */
+    boolean isChanging(long changeCount);
+
     /**
      * @param opensAtMs the time at which a closed event opens by itself, or 0
      * @param validUntilMs the next time at which a hold expires or the event opens, or {@link Long#MAX_VALUE}

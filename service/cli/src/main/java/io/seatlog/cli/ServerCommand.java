@@ -1,6 +1,5 @@
 package io.seatlog.cli;
 
-import java.nio.file.Path;
 import io.seatlog.cluster.PidFile;
 import io.seatlog.cluster.ReplicaProgram;
 import io.seatlog.config.ClusterConfig;
@@ -11,6 +10,7 @@ import io.seatlog.server.metrics.BuildInfo;
 import io.seatlog.storage.StorageFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -82,7 +82,8 @@ final class ServerCommand implements Callable<Integer> {
         logIdentity(config, name);
         long seatCount = config.getSeatCount() + config.getCatalogSeats();
         Path checkpoint = replica.dataDirectory.resolve(StorageFiles.SNAPSHOT_DATA);
-        SoftHeapLimit.startAdjusting(() -> estimateStateBytes(seatCount, checkpoint.toFile().length()));
+        SoftHeapLimit.startAdjusting(
+                () -> estimateStateBytes(seatCount, checkpoint.toFile().length()));
 
         Files.createDirectories(replica.dataDirectory);
         if (confirmation.isGiven) {

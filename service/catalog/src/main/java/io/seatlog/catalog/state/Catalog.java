@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of events and carts. One thread passes commands, whose {@link Lane}s other threads help to execute. Any thread may use the
- * {@link CatalogView}, which takes this object's monitor and so delays execution while it copies.
+ * {@link CatalogView}, which takes this object's monitor for carts, and for an event that is changing.
  *
  * <p>A read throws {@link CatalogRestoringException} during a restore.
  */
@@ -42,12 +42,12 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     private final CatalogTables tables;
     private final List<Lane> lanes;
+    private final ChangeSequence changes;
     private final Cleaner cleaner;
     private final CatalogReader reader;
     private LaneRunner laneRunner = new ThreadLaneRunner();
     private Consumer<? super CorruptedStateException> corruptionHandler = _ -> {};
     private boolean isRestoring;
-    private long restoreCount;
     private volatile long usedExcessBytes;
 
     /** Sizes for metrics. Carts include the released and expired ones that are still retained. */
@@ -59,6 +59,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         lanes = IntStream.range(0, Lane.COUNT)
                 .mapToObj(index -> new Lane(tables, index, this::scheduleCountRemoval))
                 .toList();
+        changes = tables.events.changes;
         cleaner = new Cleaner(tables, lanes);
         reader = new CatalogReader(tables);
     }
@@ -106,6 +107,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     public synchronized CatalogResult executeCommand(CatalogCommand command, long timestampMs, long startMs) {
         CatalogResult result = lanes.getFirst().executeCommand(command, timestampMs, startMs);
         lanes.getFirst().writer.publishChanges();
+        changes.endStep();
         return result;
     }
 
@@ -140,6 +142,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         for (int index = 0; index < ranges.size(); index++) {
             lanes.get(index).writer.publishChanges();
         }
+        changes.endStep();
     }
 
     /** Like {@link #replayChanges} with one change. */
@@ -189,6 +192,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     public synchronized void onWatermarkAdvanced(long watermarkMicros) {
 
         cleaner.removeRecords(watermarkMicros / 1000);
+        changes.endStep();
 
         usedExcessBytes = Math.max(0, getExcessBytes() - tables.carts.store.getFreeBytes());
     }
@@ -200,7 +204,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     private synchronized void startRestore() {
         isRestoring = true;
-        restoreCount++;
+        changes.startRestore();
     }
 
     @Override
@@ -215,6 +219,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         IndexRebuilder.rebuildIndexes(tables, lanes.getFirst());
         synchronized (this) {
             isRestoring = false;
+            changes.finishRestore();
         }
     }
 
@@ -286,22 +291,39 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         }
     }
 
-    private Optional<Event> findStoredEvent(long eventId) {
-        return Optional.ofNullable(tables.events.findEvent(eventId));
+    /** Takes the monitor only if the event is absent, or changes meanwhile. */
+    private <T> Optional<T> readEvent(long eventId, Function<Event, @Nullable T> read) {
+        long endedNumber = changes.getEndedNumber();
+        try {
+            Event event = tables.events.findUnverifiedEvent(eventId);
+            if (event != null && changes.readChangeNumber(event) <= endedNumber) {
+                event.verifyFields();
+                T result = read.apply(event);
+                if (changes.readChangeNumber(event) <= endedNumber) {
+                    return Optional.ofNullable(result);
+                }
+            }
+        } catch (RuntimeException _) {
+            // A value was torn, or is damaged. Only the second recurs under the monitor.
+        }
+        return readState(
+                () -> Optional.ofNullable(tables.events.findEvent(eventId)).map(read));
     }
 
     @Override
     public Optional<EventSummary> findEvent(long eventId, long nowMs) {
-        return readState(() -> findStoredEvent(eventId).map(event -> reader.summarizeEvent(event, nowMs)));
+        return readEvent(eventId, event -> reader.summarizeEvent(event, nowMs));
     }
 
     @Override
     public Optional<SectionMap> findSectionMap(long eventId, int section, long nowMs) {
-        return readState(() -> findStoredEvent(eventId)
-                .filter(event -> !event.isArchived()
-                        && section >= 0
-                        && section < event.getSeats().layout.getSectionCount())
-                .map(event -> reader.mapSection(event, section, nowMs)));
+        return readEvent(
+                eventId,
+                event -> event.isArchived()
+                                || section < 0
+                                || section >= event.getSeats().layout.getSectionCount()
+                        ? null
+                        : reader.mapSection(event, section, nowMs));
     }
 
     @Override
@@ -335,7 +357,17 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     @Override
     public long getChangeCount(long eventId) {
-        return readState(
-                () -> findStoredEvent(eventId).map(event -> event.changeCount).orElse(0L) + (restoreCount << 44));
+        Event event = tables.events.findUnverifiedEvent(eventId);
+        long number = event == null ? ChangeSequence.RESTORING : changes.readChangeNumber(event);
+        return number != ChangeSequence.RESTORING
+                ? number
+                : readState(() -> Optional.ofNullable(tables.events.findEvent(eventId))
+                        .map(changes::readChangeNumber)
+                        .orElse(-1L));
+    }
+
+    @Override
+    public boolean isChanging(long changeCount) {
+        return changeCount > changes.getEndedNumber();
     }
 }

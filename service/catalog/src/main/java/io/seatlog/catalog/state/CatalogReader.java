@@ -17,6 +17,9 @@ final class CatalogReader {
     /** Bounds how long one step of a listing delays execution. */
     private static final int CARTS_PER_STEP = 128;
 
+    /** Events and maps are read without a lock. */
+    private static final ThreadLocal<Cart> EXPIRED_CARTS = ThreadLocal.withInitial(Cart::new);
+
     private final CatalogTables tables;
 
     private final Cart cart = new Cart();
@@ -59,10 +62,11 @@ final class CatalogReader {
     }
 
     private void collectItems(Event event, int cartSlot, Expiries expiries) {
-        tables.carts.store.loadCart(cartSlot, cart);
-        for (int index = 0; index < cart.itemCount; index++) {
-            if (PackedItem.getEventSlot(cart.items[index]) == event.getSlot()) {
-                expiries.items.add(cart.items[index]);
+        Cart expired = EXPIRED_CARTS.get();
+        tables.carts.store.loadCart(cartSlot, expired);
+        for (int index = 0; index < expired.itemCount; index++) {
+            if (PackedItem.getEventSlot(expired.items[index]) == event.getSlot()) {
+                expiries.items.add(expired.items[index]);
             }
         }
     }

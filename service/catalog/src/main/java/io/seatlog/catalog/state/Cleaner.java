@@ -88,6 +88,9 @@ final class Cleaner {
             if (cart.wasSold() && (!event.isArchived() || event.getTimeMs() > watermarkMs)) {
                 return;
             }
+            if (cart.state == CartState.HELD && cart.deadlineMs > event.getTimeMs()) {
+                tables.events.changes.markEvent(event);
+            }
         }
         tables.carts.deleteCart(cart);
         if (cart.state == CartState.HELD) {

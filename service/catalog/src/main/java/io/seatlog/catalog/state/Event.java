@@ -43,8 +43,8 @@ final class Event {
     /** See {@link HoldTable}. Only {@link EventTable#setHolds} replaces it. */
     long[] holds = HoldTable.EMPTY;
 
-    /** Affects only the caches of stale reads. */
-    long changeCount;
+    /** See {@link ChangeSequence}. Affects only stale reads. */
+    long changeNumber;
 
     /** The number of the last {@link NamedEvents} that had this event. */
     long namingNumber;

@@ -7,6 +7,7 @@ import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Section;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.CorruptedStateException;
 import io.seatlog.command.RecordTable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -37,6 +38,8 @@ final class EventTable implements RecordTable {
 
     /** What remains of an archived event, with its share of the indexes and a limit group. */
     private static final long BYTES_PER_EVENT = 400;
+
+    final ChangeSequence changes = new ChangeSequence();
 
     private final LimitGroups groups;
     private final LongAdder allocatedBytes = new LongAdder();
@@ -96,6 +99,17 @@ final class EventTable implements RecordTable {
         return slot == 0 ? null : getEvent(slot);
     }
 
+    /** For a thread without the catalog's monitor. It may miss an event. */
+    @Nullable
+    Event findUnverifiedEvent(long eventId) {
+        try {
+            Event event = events[slots.findSlot(eventId)];
+            return event != null && event.getId() == eventId ? event : null;
+        } catch (CorruptedStateException | ArrayIndexOutOfBoundsException _) {
+            return null;
+        }
+    }
+
     boolean hasSlot(int slot) {
         return slot > 0 && slot <= eventCount;
     }
@@ -136,6 +150,7 @@ final class EventTable implements RecordTable {
         Event event = events[slots.findSlot(eventId)];
         if (event == null) {
             event = new Event(eventId, ++eventCount);
+            changes.markEvent(event);
             if (eventCount == events.length) {
                 events = Arrays.copyOf(events, 2 * eventCount);
                 eventIds = Arrays.copyOf(eventIds, 2 * eventCount);

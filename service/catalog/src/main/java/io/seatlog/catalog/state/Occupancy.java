@@ -19,7 +19,7 @@ final class Occupancy {
     /** Raises the event's time, and frees the seats of the holds that have expired by then. */
     void advanceTime(Event event, long nowMs) {
         tables.reportEventAccess(event);
-        event.changeCount++;
+        tables.events.changes.markEvent(event);
         if (nowMs <= event.getTimeMs() || event.isArchived()) {
             return;
         }

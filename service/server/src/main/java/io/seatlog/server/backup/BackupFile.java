@@ -1,7 +1,5 @@
 package io.seatlog.server.backup;
 
-import java.io.OutputStream;
-import com.google.common.io.CountingOutputStream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -11,6 +9,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.io.CountingInputStream;
+import com.google.common.io.CountingOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.seatlog.api.backup.BackupChunk;
@@ -23,6 +22,7 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -96,7 +96,8 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
     }
 
     /** Returns the checksum. {@code chunkConsumer} also receives the offset at which the chunk ends. */
-    static HashCode writeChunks(OutputStream file, Iterator<BackupChunk> chunks, ObjLongConsumer<BackupChunk> chunkConsumer)
+    static HashCode writeChunks(
+            OutputStream file, Iterator<BackupChunk> chunks, ObjLongConsumer<BackupChunk> chunkConsumer)
             throws IOException {
         var output = new CountingOutputStream(new BufferedOutputStream(file));
         var hashedOutput = new HashingOutputStream(Hashing.sha256(), output);

@@ -1,21 +1,21 @@
 package io.seatlog.server.backup;
 
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.attribute.PosixFilePermissions;
-import com.google.common.collect.PeekingIterator;
-import io.seatlog.api.backup.BackupHeader;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.UnsafeByteOperations;
 import io.seatlog.api.backup.BackupChunk;
+import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.api.backup.KnownPart;
 import io.seatlog.command.chunk.Chunk;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,7 +47,10 @@ public final class BackupParts extends AbstractList<byte[]> {
         BackupHeader header = chunks.peek().getHeader();
         Files.createFile(path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try (OutputStream output = Files.newOutputStream(path)) {
-            file = new BackupFile(path, header, BackupFile.writeChunks(output, chunks, this::addPart).toString());
+            file = new BackupFile(
+                    path,
+                    header,
+                    BackupFile.writeChunks(output, chunks, this::addPart).toString());
         }
         checkArgument(
                 names.size() == header.getPartCount(),

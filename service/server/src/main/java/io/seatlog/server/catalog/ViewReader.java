@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers stale reads from a {@link CatalogView}, on a voter or a read replica. All readers of an event or a section share
@@ -143,13 +144,7 @@ public final class ViewReader {
         long asOfMillis = startRead(maxStalenessMillis);
         Entry<M> entry = cache.findEntry(eventId, section);
         long startNanos = readNanos.getAsLong();
-        Answer<M> reused = null;
-        if (entry != null && startNanos - entry.reuseEndNanos() < 0) {
-            long stalenessMillis = Math.max(0, clock.readCurrentMillis() - entry.asOfMillis());
-            if (stalenessMillis < maxStalenessMillis) {
-                reused = new Answer<>(entry.content(), entry.asOfMillis(), stalenessMillis);
-            }
-        }
+        Answer<M> reused = reuseEntry(entry, startNanos, maxStalenessMillis);
         if (reused != null && minReuseNanos > 0) {
             return reused;
         }
@@ -168,6 +163,10 @@ public final class ViewReader {
             }
             return createAnswer(entry.content(), asOfMillis, maxStalenessMillis);
         }
+        // The busiest events change most of the time, and one of the next reads will find a pause.
+        if (reused == null && view.isChanging(changeCount)) {
+            reused = reuseEntry(entry, startNanos - minReuseNanos, maxStalenessMillis);
+        }
         if (reused != null) {
             return createAnswer(reused.content, reused.asOfMillis, maxStalenessMillis);
         }
@@ -180,6 +179,17 @@ public final class ViewReader {
         cache.putEntry(new Entry<>(
                 eventId, section, content, changeCount, asOfMillis, validUntilMillis, endNanos + reuseNanos));
         return createAnswer(content, asOfMillis, maxStalenessMillis);
+    }
+
+    private <M extends Message> @Nullable Answer<M> reuseEntry(
+            @Nullable Entry<M> entry, long nowNanos, long maxStalenessMillis) {
+        if (entry == null || nowNanos - entry.reuseEndNanos() >= 0) {
+            return null;
+        }
+        long stalenessMillis = Math.max(0, clock.readCurrentMillis() - entry.asOfMillis());
+        return stalenessMillis < maxStalenessMillis
+                ? new Answer<>(entry.content(), entry.asOfMillis(), stalenessMillis)
+                : null;
     }
 
     private static <T> T callView(Supplier<T> read) throws StatusException {
