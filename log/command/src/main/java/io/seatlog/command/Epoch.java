@@ -147,6 +147,11 @@ public record Epoch(
         return getReplica(index).id();
     }
 
+    /** Whether a state machine has the same tables and formats in both epochs. */
+    public boolean hasSameStateLayout(Epoch other) {
+        return clusterVersion == other.clusterVersion && capacity.equals(other.capacity);
+    }
+
     public int getQuorumSize() {
         return members.size() - maxFailures;
     }

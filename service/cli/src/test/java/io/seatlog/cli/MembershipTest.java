@@ -353,6 +353,10 @@ class MembershipTest {
         assertThat(tooLarge.exitCode()).isEqualTo(ExitCode.REFUSED);
         assertThat(tooLarge.errors())
                 .containsPattern("(sydney|tokyo|frankfurt) objects: the maximum heap is .* set -Xmx to at least");
+        stopServer("tokyo");
+        assertThat(runCommand("capacity", "seat_count=" + newSeat).errors()).contains("these do not answer: tokyo");
+        startServer("tokyo", 1);
+        requireSuccess(runCommand("status", "--wait", "2m"));
         requireSuccess(runCommand("capacity", "seat_count=" + (newSeat + 1), "catalog_seats=10000001"));
 
         requireSuccess(runCommand("status", "--wait", "2m"));

@@ -223,6 +223,28 @@ class EpochChangeTest {
     }
 
     @Test
+    void promotedMemberOnItsDiskFromBeforeThePromotionVotesAgain() {
+        runScript(3, () -> {
+            requestChange(0, planMembers(0, 1, 2, 3));
+            getHost(3).startProcess();
+            waitUntil(() -> getProcess(3).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) > 0);
+            assertThat(getProcess(3).pipeline.getEpoch().hasMember(3)).isFalse();
+            SimulatedDisk learnerDisk = getHost(3).disk.copy();
+            waitUntil(simulation::areAllMembersServing);
+
+            assertThat(simulation.faults.replaceDisk(getHost(3), learnerDisk)).isTrue();
+            getHost(3).cutPower();
+            getHost(3).startProcess();
+            waitUntil(simulation::areAllMembersServing);
+            getHost(0).stopProcess();
+            advanceTime(2 * SECOND);
+
+            assertThat(submitRequest(1)).as("three of four are a quorum").isEqualTo(Outcome.EXECUTED);
+            getHost(0).startProcess();
+        });
+    }
+
+    @Test
     void memberThatSleepsThroughTwoChangesRejoins() {
         runScript(5, () -> {
             getHost(4).stopProcess();

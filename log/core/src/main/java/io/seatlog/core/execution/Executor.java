@@ -415,9 +415,11 @@ public final class Executor {
                 watermark,
                 seal.getEndMicros());
         accumulator.startEpoch(config.getEpoch(), seal.successor());
+        if (!continuesState || !config.getEpoch().hasSameStateLayout(seal.successor())) {
+            capture = null;
+        }
         config = config.enterEpoch(seal);
         hasState = false;
-        capture = null;
         output.accept(new ExecutorOutput.EpochStarted(seal.successor().number()));
         if (continuesState) {
             announceEpoch();

@@ -47,14 +47,19 @@ public final class CheckpointTracker {
     }
 
     /**
-     * Takes the base of the previous epoch, unless its unfinished capture has cleared marks of the state that continues.
+     * Takes the base and the unfinished capture of the previous epoch. That has cleared marks of the state, so if it cannot continue,
+     * the next one writes every record.
      *
      * @param hasState if false, the base only saves a download of its chunks
      */
     public void continueFrom(CheckpointTracker previous, boolean hasState) {
-        base = hasState && previous.isCapturing ? null : previous.base;
+        isCapturing =
+                previous.isCapturing && hasState && config.getEpoch().hasSameStateLayout(previous.config.getEpoch());
+        captureId = isCapturing ? previous.captureId : captureId;
+        boolean isCaptureAborted = previous.isCapturing && !isCapturing;
+        base = hasState && isCaptureAborted ? null : previous.base;
         hasDamagedChunk = previous.hasDamagedChunk;
-        needsWholeTable = previous.needsWholeTable || previous.isCapturing;
+        needsWholeTable = previous.needsWholeTable || isCaptureAborted;
         needsSharedCheckpoint = previous.needsSharedCheckpoint;
         sharedUntil = previous.sharedUntil;
         expiredAt = previous.expiredAt;
@@ -96,7 +101,7 @@ public final class CheckpointTracker {
         outbox.sendToExecutor(new ExecutorInput.ContinueCapture(appended.captureId(), appended.byteCount()));
     }
 
-    /** Returns false for a capture of a state that a peer's checkpoint has replaced since. */
+    /** Returns false for a capture of a state that a peer's checkpoint has replaced since, or of an earlier epoch. */
     public boolean onSealed(CheckpointEvent.Sealed sealed) {
         if (!isCurrent(sealed.captureId())) {
             return false;
@@ -104,17 +109,19 @@ public final class CheckpointTracker {
         isCapturing = false;
         base = sealed.checkpoint();
         needsWholeTable &= !base.isSelfContained();
-        needsSharedCheckpoint &= sealed.shared() == null;
+        boolean isInEpoch =
+                base.header().epochState().getNumber() == config.getEpoch().number();
+        needsSharedCheckpoint &= sealed.shared() == null || !isInEpoch;
         if (sealed.shared() != null && !base.isSelfContained()) {
             sharedUntil = base.header().getHorizon()
                     + FutureRequestId.MAX_LEAD_MICROS
                     + config.retryWindowMicros()
                     + EXPIRY_INTERVAL_MICROS;
         }
-        if (needsSharedCheckpoint) {
+        if (needsSharedCheckpoint || !isInEpoch) {
             startCapture();
         }
-        return true;
+        return isInEpoch;
     }
 
     /** Keeps a slow peer or backup from holding an expired table on the heap. */
