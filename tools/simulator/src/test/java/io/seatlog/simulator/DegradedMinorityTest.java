@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two replicas are degraded, and keep proposing. See journal/degraded-minority-causes-refusals.md. */
 @Tag("slow")
@@ -47,9 +46,6 @@ class DegradedMinorityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the round trips to the degraded replicas delay the recovery of their instances",
-            withExceptions = AssertionError.class)
     void healthyReplicasRefuseNothing() {
         for (double lossProbability : new double[] {0.2, 0.35, 0.5}) {
             assertThat(countHealthyAnswers(runLoad(100_000, lossProbability, 0), Outcome.NO_QUORUM))

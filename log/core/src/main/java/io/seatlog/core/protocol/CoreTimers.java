@@ -17,7 +17,6 @@ final class CoreTimers {
     private final CoreComponents parts;
     private final TurnPacing pacing;
     private boolean hasWarmedUp;
-    private boolean isRelaying;
     private long proposedAt;
     private long nextProposalAt;
     private long checkedAt;
@@ -31,10 +30,6 @@ final class CoreTimers {
 
     void continueFrom(CoreTimers previous) {
         hasWarmedUp = previous.hasWarmedUp;
-    }
-
-    void setRelaying(boolean newIsRelaying) {
-        isRelaying = newIsRelaying;
     }
 
     void announceWarm() {
@@ -214,7 +209,7 @@ final class CoreTimers {
         boolean isRoundTripLong =
                 parts.detector.getRoundTripMicros() - 2 * parts.load.getQuorumStallMicros() > Timeouts.LONG_ROUND_TRIP;
         return parts.detector.getSyncDelayMicros() == 0
-                && (isRelaying || (isRoundTripLong && parts.detector.isQuorumInContact()));
+                && (parts.detector.isRelaying() || (isRoundTripLong && parts.detector.isQuorumInContact()));
     }
 
     private boolean isWarm() {

@@ -239,6 +239,7 @@ public final class CatchUp {
         int retainingMask =
                 usableMask & ~oversizedMask & detector.getPeerMask(peer -> peer.truncatedThrough <= decidedThrough);
         snapshotFetcher.replaceOverdueSource(aheadMask & ~retainingMask);
+        abandonSlowPulls(cursor, retainingMask);
         if (!cursor.pulls.stream().allMatch(pull -> pull.isSlice)) {
             return;
         }
@@ -275,6 +276,20 @@ public final class CatchUp {
                 && sliceEnd != Long.MAX_VALUE
                 && reportedKnown <= findSliceEnd(coordinator, knownThrough, SMALL_ANSWER_BYTES);
         sendPull(coordinator, pull);
+    }
+
+    /** A slow source may have been the only one ahead. Its pull has no timeout until it echoes, and would block a faster one. */
+    private void abandonSlowPulls(Cursor cursor, int candidateMask) {
+        int slowMask = cursor.pulls.isEmpty() ? 0 : detector.getSlowMinorityMask();
+        if (slowMask == 0 || (candidateMask & ~slowMask) == 0) {
+            return;
+        }
+        for (OpenPull pull : List.copyOf(cursor.pulls)) {
+            if (!pull.isSlice && (slowMask >> pull.source.index & 1) != 0) {
+                pull.source.failedAt = clock.getMonotonicMicros();
+                cursor.pulls.remove(pull);
+            }
+        }
     }
 
     /** Asks a peer without an open pull for the oldest undecided timestamps in {@code bounds} that no open pull covers. */

@@ -27,6 +27,7 @@ public final class FailureDetector {
     private long lastCheckAt;
     private long syncDelayMicros;
     private long ownSyncLatencyMicros;
+    private boolean isRelaying;
 
     /** Since when this replica has been running and connected, and so able to judge the silence of others. */
     private long observingSince;
@@ -256,11 +257,31 @@ public final class FailureDetector {
         return Math.min(roundTrip, getRoundTripMicros());
     }
 
-    /** Returns the replicas with slow syncs, this one included; 0 unless the other voters in contact are a quorum. */
+    /** Whether the route to any peer is relayed. */
+    public boolean isRelaying() {
+        return isRelaying;
+    }
+
+    public void setRelaying(boolean newIsRelaying) {
+        isRelaying = newIsRelaying;
+    }
+
+    /**
+     * Returns the replicas with slow syncs, this one included, and the peers behind a long queue; 0 unless the other voters in
+     * contact are a quorum. See journal/degraded-minority-causes-refusals.md.
+     */
     public int getSlowMinorityMask() {
         int mask = ownSyncLatencyMicros > Timeouts.SLOW_SYNC ? 1 << config.self() : 0;
         mask |= findSlowPeerMask();
-        return mask != 0 && config.thresholds().isQuorum((getContactMask() | 1 << config.self()) & ~mask) ? mask : 0;
+        int queuedMask = isRelaying ? 0 : getPeerMask(Peer::hasQueuedLink);
+        if (queuedMask != 0 && hasQuorumWithout(mask | queuedMask)) {
+            return mask | queuedMask;
+        }
+        return mask != 0 && hasQuorumWithout(mask) ? mask : 0;
+    }
+
+    private boolean hasQuorumWithout(int replicaMask) {
+        return config.thresholds().isQuorum((getContactMask() | 1 << config.self()) & ~replicaMask);
     }
 
     /** Whether the peers in contact that report no slow syncs are a quorum without this replica. */

@@ -58,6 +58,7 @@ public final class Peer {
 
     private long minRoundTrip = roundTripMicros;
     private long previousMinRoundTrip = roundTripMicros;
+    private long lifetimeMinRoundTrip = Long.MAX_VALUE;
     private long roundTripWindowStartedAt;
     private long longestGap;
     private long previousLongestGap;
@@ -92,6 +93,7 @@ public final class Peer {
             minRoundTrip = bounded;
         }
         minRoundTrip = Math.min(minRoundTrip, bounded);
+        lifetimeMinRoundTrip = Math.min(lifetimeMinRoundTrip, bounded);
         repairWindow.onEcho(sentAt, roundTrip, syncDelayMicros, now);
     }
 
@@ -103,6 +105,12 @@ public final class Peer {
     /** Returns the shortest recent round trip, which omits a passing queue. */
     long getMinRoundTripMicros() {
         return Math.min(minRoundTrip, previousMinRoundTrip);
+    }
+
+    /** Whether the round trip is long because of a queue, unless the route has changed. */
+    boolean hasQueuedLink() {
+        return roundTripMicros > Timeouts.LONG_ROUND_TRIP
+                && roundTripMicros - Timeouts.RETRANSMISSION_MARGIN > lifetimeMinRoundTrip;
     }
 
     /**

@@ -61,7 +61,7 @@ public final class RecoveryTrigger {
 
     /**
      * Returns the coordinators that are stuck at a quorum while a quorum of others is not. The cause is then probably
-     * their own links or disk, so nobody relies on their recovery ballots. It includes a minority that reports slow syncs.
+     * their own links or disk, so nobody relies on their recovery ballots. It includes a minority with slow syncs or links.
      */
     int getLaggingMask() {
         return laggingMask;
@@ -167,7 +167,7 @@ public final class RecoveryTrigger {
         for (Peer peer : detector.getPeers()) {
             peer.failedAt = (laggingMask >> peer.index & 1) != 0 ? clock.getMonotonicMicros() : peer.failedAt;
         }
-        // Slow syncs alone are no failure, so they leave failedAt unchanged.
+        // Slow syncs or links alone are no failure, so they leave failedAt unchanged.
         laggingMask |= detector.getSlowMinorityMask();
     }
 
