@@ -15,9 +15,9 @@ class OverloadSimulationTest {
     private static final int RATE = 4_000;
 
     @ParameterizedTest
-    @CsvSource({"EXECUTOR, KILL", "DISK, PAUSE", "LINK, PAUSE"})
-    void answersWithinFiveSecondsAtFourTimesTheCapacity(Resource resource, FaultSchedule faults) {
-        LatencyReport report = runSeed(faults, new Bottleneck(resource, RATE / 4));
+    @CsvSource({"EXECUTOR, KILL, 1", "DISK, PAUSE, 1", "LINK, PAUSE, 1", "LINK, PAUSE, 2"})
+    void answersWithinFiveSecondsAtFourTimesTheCapacity(Resource resource, FaultSchedule faults, long seed) {
+        LatencyReport report = runSeed(seed, RATE, faults, new Bottleneck(resource, RATE / 4));
 
         assertThat(report.getMinUtilization()).isBetween(0.8, 1.05);
     }

@@ -26,6 +26,9 @@ public final class AdmissionController {
     /** Once commands are refused anyway, a longer queue would only add latency. */
     private static final long SHEDDING_QUEUE_MICROS = 250_000;
 
+    /** A peer hears nothing while a burst of both queues is in transit, and would abstain at the announcement deadline. */
+    private static final long SATURATED_BURST_MICROS = Timeouts.ANNOUNCEMENT_DEADLINE / 4;
+
     private final Readiness readiness;
     private final ClusterLoad load;
     private final TableLimit tableLimit;
@@ -223,7 +226,10 @@ public final class AdmissionController {
         double recentRate = load.hasSaturatedLinks()
                 ? Math.max(queue.getAverageRate(), (double) load.getMeanRate())
                 : getRecentRate(queue);
-        queue.addTokens(limit.computeRate(recentRate), elapsedMicros);
+        queue.addTokens(
+                limit.computeRate(recentRate),
+                elapsedMicros,
+                load.hasSaturatedLinks() ? SATURATED_BURST_MICROS : Timeouts.TARGET_QUEUE_DELAY);
     }
 
     /** Each replica is entitled to an equal share for new commands, and to half of the cluster's rate for retries. */

@@ -2,7 +2,6 @@ package io.seatlog.core.protocol.admission;
 
 import io.seatlog.command.Batch;
 import io.seatlog.core.protocol.results.JoinableListener;
-import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -52,9 +51,12 @@ final class PacedQueue {
         return firstSequence + entries.size() - 1;
     }
 
-    /** @param rate commands per second; a burst at this rate fills a stage's queue to its target at most */
-    void addTokens(double rate, long elapsedMicros) {
-        tokens = Math.min(tokens + rate * elapsedMicros / SECOND, rate * Timeouts.TARGET_QUEUE_DELAY / SECOND);
+    /**
+     * @param rate commands per second
+     * @param burstMicros the bucket holds the tokens of this time, or of {@code elapsedMicros}
+     */
+    void addTokens(double rate, long elapsedMicros, long burstMicros) {
+        tokens = Math.min(tokens + rate * elapsedMicros / SECOND, rate * Math.max(burstMicros, elapsedMicros) / SECOND);
         averageRate *= 1 - elapsedMicros / AVERAGING_MICROS;
     }
 
