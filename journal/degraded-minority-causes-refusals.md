@@ -22,10 +22,26 @@ Refusals of the healthy replicas, of 7,200 commands in 20 s. Each replica sends 
 
 **Test.** `DegradedMinorityTest`.
 
-**Still open.** The remaining refusals are `NO_QUORUM`. The degraded peers' round trips extend the timeouts of recovery up to threefold, so
-their open instances can stop execution for over 2.5 s. The slowest answer of a healthy replica took 3.5 s.
-`DegradedMinorityTest.healthyReplicasRefuseNothing` is expected to fail.
-Scaling those timeouts by a quorum's round trip alone halved the refusals in three runs, from 304 to 146. It was dropped, since it is untested on long routes.
+## The remaining refusals
+
+They were `NO_QUORUM`: the open instances of the degraded replicas stopped execution for over 2.5 s. A trace of the decided prefixes showed two causes.
+
+1. The degraded peers' round trips of 1.2 s extended the timeouts of recovery up to threefold. Now a peer belongs to the slow minority, like one with a slow disk,
+   while its round trip is above 300 ms and 150 ms above the shortest ever measured. That rule is off while any route is relayed, since a long route needs the long timeouts.
+2. A healthy replica pulled a lost proposal from the degraded coordinator, the only peer that had reported it. A pull has no timeout until its source echoes, and blocked the
+   pull from the recoverer for a second. Now it is abandoned once a faster peer is ahead.
+
+Simulated runs with 70, 100 and 120 KB/s on each link to the two, and 10, 20, 35 and 50% loss from them. The healthy replicas get 6,120 commands in each.
+
+| Code | Runs with refusals, of 12 | Refusals | Slowest answer of a healthy replica, s |
+|---|---|---|---|
+| Before | 9 | 712 | 3.1 |
+| Timeouts without the round trips above 350 ms | 2 | 65 | 2.8 |
+| Those peers also recover last | 2 | 50 | 3.0 |
+| **Both changes** | 0 | 0 | 1.9 |
+
+An earlier attempt scaled the timeouts by a quorum's round trip alone. It halved the refusals, and was dropped as untested on long routes.
+The runs on processes below were not repeated.
 
 ## On processes
 

@@ -22,9 +22,23 @@ and the size of the queue are unchanged. Over seeds 1 to 12, the mean utilizatio
 | Charging retries to the tokens of new commands | 74% |
 | Holding new commands while retries wait | 71% |
 
-**Left open.** The utilization varies from 79% to 84% by seed, so a change of the schedule can still take the test below 80%. A replica that
-resumes can still cause several seconds of Nop instances. The case was not run on processes.
-
 **Test.** `OverloadSimulationTest.answersWithinFiveSecondsAtFourTimesTheCapacity` with `LINK, PAUSE`.
 
+## Bursts that caused their own retries
+
 With [turns that skip the critical path](critical-path-turns.md), seeds 1 to 7 gave 75 to 81%, and one answer after 5.1 s. With shorter turns after a retry, seeds 1 to 4 give 77 to 83%, and at most 3.8 s.
+
+A timeline showed full links while one replica was paused, and 60 to 80% while all five ran. Only five voters abstain at the [announcement deadline](announcement-deadline.md) of 40 ms.
+Each of the two token buckets held 50 ms of the rate, so a burst silenced its sender for longer than that. The peers abstained, the instances became Nop, and their commands made the next burst.
+
+Seeds 1 to 8, or 1 to 12 for the first and last rows. At most 90% is possible, since one of five senders is paused for half of the run.
+
+| Variant | Utilization | Slowest answer, s |
+|---|---|---|
+| Before | 77 to 83%; six seeds below 80% | 4.3 |
+| No proposal while the links to a quorum have 40 ms of queue | 69 to 74% | 9.5 |
+| No announcement deadline while the own links are saturated | 85 to 86% | 2.5 |
+| Buckets of 10 ms | 85 to 86% | 2.7 |
+| **Buckets of 10 ms while the links are saturated** | 84.5 to 85.1% | 3.0 |
+
+The last changes nothing without saturation, and keeps the fast failover. The test now also runs seed 2, which gave 77%. The case was not run on processes.
