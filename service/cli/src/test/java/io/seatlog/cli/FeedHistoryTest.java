@@ -4,10 +4,10 @@ import static io.seatlog.cli.InProcessCluster.TIMEOUT;
 import static io.seatlog.cli.TestDeployment.requireSuccess;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.api.CartChange;
 import io.seatlog.api.CartItem;
 import io.seatlog.api.CatalogRequest;
 import io.seatlog.api.SectionLayout;
-import io.seatlog.client.CartChange;
 import io.seatlog.client.CatalogClient;
 import io.seatlog.client.Changes;
 import io.seatlog.client.ExpiredHold;

@@ -1,5 +1,6 @@
 package io.seatlog.client;
 
+import io.seatlog.api.CartChange;
 import io.seatlog.api.CartColumnReader;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.api.ChangeBatch;
@@ -27,7 +28,7 @@ public record Changes(List<ChangeBatch> batches, String cursor) {
         return batches.stream()
                 .mapToInt(batch -> batch.getOperationsCount()
                         + batch.getCatalogChangesCount()
-                        + batch.getCartChanges().getCartIdsCount())
+                        + batch.getCartChanges().getOperations().size())
                 .sum();
     }
 
@@ -46,7 +47,7 @@ public record Changes(List<ChangeBatch> batches, String cursor) {
     /** Returns the effects of the successful commands on one cart, several times faster than {@link #listCatalogChanges}. */
     public List<CartChange> listCartChanges() {
         List<CartChange> changes = new ArrayList<>();
-        batches.forEach(batch -> CartChange.decodeColumns(batch.getCartChanges(), changes));
+        batches.forEach(batch -> changes.addAll(CartColumnReader.listCartChanges(batch)));
         return changes;
     }
 

@@ -6,7 +6,7 @@ import java.util.function.ToIntFunction;
 
 /**
  * Reads a replica's successful changes up to the present, three times for each form in which a consumer can use them.
- * Argument: its gRPC port on the loopback address. The time starts after the last import, of which one change has thousands of carts.
+ * Argument: its gRPC port on the loopback address. The initial import, of which one change has many carts, is timed apart.
  */
 public final class CatchUpBenchmark {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -41,28 +41,26 @@ public final class CatchUpBenchmark {
         return changes.batches().get(changes.batches().size() - 1).getCursorMicros() >= endMicros;
     }
 
-    /** Returns a cursor after the last import, or the oldest one. */
+    /** Returns the last cursor before any command on seats or on one cart. */
     private String readImports() throws Exception {
         try (var feed = new FeedSubscription(options, FeedQuery.startAtOldest().withoutFailedCommands())) {
-            Changes changes = feed.pollChanges(TIMEOUT).orElseThrow();
-            String cursor = changes.cursor();
+            String cursor = feed.pollChanges(TIMEOUT).orElseThrow().cursor();
             long startNanos = System.nanoTime();
-            long endNanos = startNanos;
-            long totalCartCount = 0;
-            while (!isAtEnd(changes)) {
-                changes = feed.pollChanges(TIMEOUT).orElseThrow();
-                int cartCount = changes.batches().stream()
-                        .flatMap(batch -> batch.getCatalogChangesList().stream())
+            long cartCount = 0;
+            while (true) {
+                Changes changes = feed.pollChanges(TIMEOUT).orElseThrow();
+                if (isAtEnd(changes)
+                        || !changes.listChanges().isEmpty()
+                        || !changes.listCartChanges().isEmpty()) {
+                    System.out.printf(
+                            "%,d imported carts in %.1f s%n", cartCount, (System.nanoTime() - startNanos) / 1e9);
+                    return cursor;
+                }
+                cartCount += changes.listCatalogChanges().stream()
                         .mapToInt(change -> change.getResponse().getCartStatusesCount())
                         .sum();
-                if (cartCount > 0) {
-                    totalCartCount += cartCount;
-                    cursor = changes.cursor();
-                    endNanos = System.nanoTime();
-                }
+                cursor = changes.cursor();
             }
-            System.out.printf("%,d imported carts in %.1f s%n", totalCartCount, (endNanos - startNanos) / 1e9);
-            return cursor;
         }
     }
 

@@ -1,33 +1,6 @@
 package io.seatlog.server.feed;
 
-import static io.seatlog.api.CartChangeColumns.CART_IDS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.CART_STATES_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.CHANNELS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.EVENTS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.EVENT_COUNTS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.EXPIRIES_MS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.FREED_ITEM_COUNTS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.ITEM_COUNTS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.ITEM_EVENTS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.ITEM_FIRST_SEATS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.ITEM_SEAT_COUNTS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.ITEM_SECTIONS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.NEW_OWNERS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.NOT_AFTER_TIMES_MS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.OPERATIONS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.OWNERS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.REQUESTED_ITEM_COUNTS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.REQUESTED_VERSIONS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.REQUEST_IDS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.SCANNED_EVENTS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.TIMESTAMPS_MICROS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.TIMES_MS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.TTLS_MS_FIELD_NUMBER;
-import static io.seatlog.api.CartChangeColumns.VERSIONS_FIELD_NUMBER;
-
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.WireFormat;
 import io.seatlog.api.CartChangeColumns;
 import io.seatlog.api.CartInfo;
 import io.seatlog.catalog.CartChangeReader;
@@ -36,150 +9,174 @@ import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.feed.Change;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/**
- * Encodes a {@link CartChangeColumns} without its builder, which takes twice the time of everything else that a replica
- * does for a consumer. Reusable, and not thread-safe.
- */
+/** Builds {@link CartChangeColumns}. Reusable, and not thread-safe. */
 final class CartColumns {
-    /** What the request ID and the fixed-width fields add to the stored payload and result. */
-    private static final int FIXED_BYTES_PER_CHANGE = 56;
-
-    private static final int MAX_FIELD_HEADER_BYTES = 7;
+    private static final int BYTES_PER_CHANGE = 88;
+    private static final int BYTES_PER_ITEM = 18;
     private static final int[] STATE_NUMBERS = Arrays.stream(CartState.values())
             .mapToInt(state -> CartInfo.State.valueOf(state.name()).getNumber())
             .toArray();
 
-    /** By field number. Strings cannot be packed, so each channel has its own tag. */
-    private final ByteWriter[] columns = new ByteWriter[SCANNED_EVENTS_FIELD_NUMBER + 1];
-
+    private final List<ByteWriter> columns = new ArrayList<>();
+    private final ByteWriter requestIds = addColumn();
+    private final ByteWriter operations = addColumn();
+    private final ByteWriter cartIds = addColumn();
+    private final ByteWriter owners = addColumn();
+    private final ByteWriter timestampsMicros = addColumn();
+    private final ByteWriter timesMs = addColumn();
+    private final ByteWriter versions = addColumn();
+    private final ByteWriter expiriesMs = addColumn();
+    private final ByteWriter cartStates = addColumn();
+    private final ByteWriter itemCounts = addColumn();
+    private final ByteWriter itemEvents = addColumn();
+    private final ByteWriter itemSections = addColumn();
+    private final ByteWriter itemFirstSeats = addColumn();
+    private final ByteWriter itemSeatCounts = addColumn();
+    private final ByteWriter requestedVersions = addColumn();
+    private final ByteWriter eventCounts = addColumn();
+    private final ByteWriter events = addColumn();
+    private final ByteWriter ttlsMs = addColumn();
+    private final ByteWriter notAfterTimesMs = addColumn();
+    private final ByteWriter channels = addColumn();
+    private final ByteWriter newOwners = addColumn();
+    private final ByteWriter scannedEvents = addColumn();
     private final CartChangeReader cart = new CartChangeReader();
-    private int changeCount;
-    private int byteCount;
 
-    CartColumns() {
-        Arrays.setAll(columns, _ -> new ByteWriter(256));
+    private ByteWriter addColumn() {
+        columns.add(new ByteWriter(256));
+        return columns.getLast();
     }
 
     void clearColumns() {
-        for (ByteWriter column : columns) {
-            column.truncate(0);
-        }
-        changeCount = 0;
-        byteCount = 0;
+        columns.forEach(column -> column.truncate(0));
     }
 
     /** Returns false, and adds nothing, unless {@code change} is a successful command on one cart. */
     boolean addChange(Change change) {
         ByteReader payload = change.readPayload();
-        ByteReader result = change.readResult();
-        int storedByteCount = payload.getRemaining() + result.getRemaining();
-        if (!cart.decodeChange(payload, result)) {
+        if (!cart.decodeChange(payload, change.readResult())) {
             return false;
         }
         cart.decodeOptions(payload);
-        columns[REQUEST_IDS_FIELD_NUMBER].writeLong(change.getRequestIdHigh());
-        columns[REQUEST_IDS_FIELD_NUMBER].writeLong(change.getRequestIdLow());
-        addFixed(TIMESTAMPS_MICROS_FIELD_NUMBER, change.getTimestampMicros());
+        requestIds.writeLong(change.getRequestIdHigh());
+        requestIds.writeLong(change.getRequestIdLow());
+        writeInt64(timestampsMicros, change.getTimestampMicros());
         addEffect();
         addItems();
         addOptions();
-        changeCount++;
-        byteCount += FIXED_BYTES_PER_CHANGE + storedByteCount;
         return true;
     }
 
     private void addEffect() {
-        addVarint(
-                OPERATIONS_FIELD_NUMBER,
-                cart.getOperation().ordinal()
-                        - CatalogOperation.HOLD.ordinal()
-                        + CartChangeColumns.Operation.HOLD_VALUE);
-        addFixed(CART_IDS_FIELD_NUMBER, cart.getCartId());
-        addFixed(OWNERS_FIELD_NUMBER, cart.getOwner());
-        addFixed(TIMES_MS_FIELD_NUMBER, cart.getTimeMs());
-        addVarint(CART_STATES_FIELD_NUMBER, STATE_NUMBERS[cart.getState().ordinal()]);
-        addVarint(VERSIONS_FIELD_NUMBER, cart.getVersion());
-        addFixed(EXPIRIES_MS_FIELD_NUMBER, cart.getExpiresAtMs());
+        operations.writeByte(cart.getOperation().ordinal()
+                - CatalogOperation.HOLD.ordinal()
+                + CartChangeColumns.Operation.HOLD_VALUE);
+        writeInt64(cartIds, cart.getCartId());
+        writeInt64(owners, cart.getOwner());
+        writeInt64(timesMs, cart.getTimeMs());
+        writeInt64(versions, cart.getVersion());
+        writeInt64(expiriesMs, cart.getExpiresAtMs());
+        cartStates.writeByte(STATE_NUMBERS[cart.getState().ordinal()]);
     }
 
     private void addItems() {
-        addVarint(ITEM_COUNTS_FIELD_NUMBER, cart.getItemCount());
-        addVarint(FREED_ITEM_COUNTS_FIELD_NUMBER, cart.getFreedItemCount());
-        addVarint(REQUESTED_ITEM_COUNTS_FIELD_NUMBER, cart.getRequestedItemCount());
+        writeInt16(itemCounts, cart.getItemCount());
+        writeInt16(itemCounts, cart.getFreedItemCount());
+        writeInt16(itemCounts, cart.getRequestedItemCount());
         int itemCount = cart.getItemCount() + cart.getFreedItemCount() + cart.getRequestedItemCount();
         for (int index = 0; index < itemCount; index++) {
-            addVarint(ITEM_EVENTS_FIELD_NUMBER, cart.getItemEvent(index));
-            addVarint(ITEM_SECTIONS_FIELD_NUMBER, cart.getItemSection(index));
-            columns[ITEM_FIRST_SEATS_FIELD_NUMBER].writeSignedVarint(cart.getItemFirstSeat(index));
-            addVarint(ITEM_SEAT_COUNTS_FIELD_NUMBER, cart.getItemSeatCount(index));
+            writeInt64(itemEvents, cart.getItemEvent(index));
+            writeInt16(itemSections, cart.getItemSection(index));
+            writeInt32(itemFirstSeats, cart.getItemFirstSeat(index));
+            writeInt32(itemSeatCounts, cart.getItemSeatCount(index));
         }
     }
 
     private void addOptions() {
         CatalogOperation operation = cart.getOperation();
         if (operation == CatalogOperation.HOLD) {
-            addVarint(TTLS_MS_FIELD_NUMBER, cart.getTtlMs());
-            addFixed(NOT_AFTER_TIMES_MS_FIELD_NUMBER, cart.getNotAfterMs());
+            writeInt64(ttlsMs, cart.getTtlMs());
+            writeInt64(notAfterTimesMs, cart.getNotAfterMs());
             addChannel();
             return;
         }
-        addVarint(REQUESTED_VERSIONS_FIELD_NUMBER, cart.getRequestedVersion());
-        addVarint(EVENT_COUNTS_FIELD_NUMBER, cart.getNamedEventCount());
+        writeInt64(requestedVersions, cart.getRequestedVersion());
+        writeInt16(eventCounts, cart.getNamedEventCount());
         for (int index = 0; index < cart.getNamedEventCount(); index++) {
-            addVarint(EVENTS_FIELD_NUMBER, cart.getNamedEvent(index));
+            writeInt64(events, cart.getNamedEvent(index));
         }
         switch (operation) {
-            case EXTEND -> addVarint(TTLS_MS_FIELD_NUMBER, cart.getTtlMs());
-            case TRANSFER -> addVarint(NEW_OWNERS_FIELD_NUMBER, cart.getNewOwner());
+            case EXTEND -> writeInt64(ttlsMs, cart.getTtlMs());
+            case TRANSFER -> writeInt64(newOwners, cart.getNewOwner());
             case EXCHANGE -> addChannel();
-            case SCAN -> addVarint(SCANNED_EVENTS_FIELD_NUMBER, cart.getScannedEvent());
+            case SCAN -> writeInt64(scannedEvents, cart.getScannedEvent());
             default -> {}
         }
     }
 
-    /** A channel's name is ASCII. */
     private void addChannel() {
         String channel = cart.getChannel();
-        writeFieldHeader(columns[CHANNELS_FIELD_NUMBER], CHANNELS_FIELD_NUMBER, channel.length());
+        channels.writeByte(channel.length());
         for (int index = 0; index < channel.length(); index++) {
-            columns[CHANNELS_FIELD_NUMBER].writeByte(channel.charAt(index));
+            channels.writeByte(channel.charAt(index));
         }
     }
 
-    private void addVarint(int fieldNumber, long value) {
-        columns[fieldNumber].writeVarint(value);
+    private static void writeInt16(ByteWriter column, int value) {
+        column.writeUnsigned(Short.reverseBytes((short) value), Short.BYTES);
     }
 
-    private void addFixed(int fieldNumber, long value) {
-        columns[fieldNumber].writeLong(Long.reverseBytes(value));
+    private static void writeInt32(ByteWriter column, int value) {
+        column.writeUnsigned(Integer.reverseBytes(value), Integer.BYTES);
     }
 
-    private static void writeFieldHeader(ByteWriter output, int fieldNumber, int length) {
-        output.writeVarint((long) fieldNumber << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED);
-        output.writeVarint(length);
+    private static void writeInt64(ByteWriter column, long value) {
+        column.writeLong(Long.reverseBytes(value));
     }
 
     int getChangeCount() {
-        return changeCount;
+        return operations.getLength();
     }
 
     int estimateBytes() {
-        return byteCount;
+        return BYTES_PER_CHANGE * getChangeCount()
+                + BYTES_PER_ITEM * (itemEvents.getLength() / Long.BYTES)
+                + events.getLength()
+                + channels.getLength();
     }
 
-    ByteString encodeColumns() {
-        var output = new ByteWriter(Arrays.stream(columns)
-                .mapToInt(column -> MAX_FIELD_HEADER_BYTES + column.getLength())
-                .sum());
-        for (int fieldNumber = 0; fieldNumber < columns.length; fieldNumber++) {
-            ByteWriter column = columns[fieldNumber];
-            if (column.getLength() > 0 && fieldNumber != CHANNELS_FIELD_NUMBER) {
-                writeFieldHeader(output, fieldNumber, column.getLength());
-            }
-            output.writeBytes(column.getArray(), 0, column.getLength());
-        }
-        return UnsafeByteOperations.unsafeWrap(output.getArray(), 0, output.getLength());
+    CartChangeColumns buildColumns() {
+        return CartChangeColumns.newBuilder()
+                .setRequestIds(copyColumn(requestIds))
+                .setOperations(copyColumn(operations))
+                .setCartIds(copyColumn(cartIds))
+                .setOwners(copyColumn(owners))
+                .setTimestampsMicros(copyColumn(timestampsMicros))
+                .setTimesMs(copyColumn(timesMs))
+                .setVersions(copyColumn(versions))
+                .setExpiriesMs(copyColumn(expiriesMs))
+                .setCartStates(copyColumn(cartStates))
+                .setItemCounts(copyColumn(itemCounts))
+                .setItemEvents(copyColumn(itemEvents))
+                .setItemSections(copyColumn(itemSections))
+                .setItemFirstSeats(copyColumn(itemFirstSeats))
+                .setItemSeatCounts(copyColumn(itemSeatCounts))
+                .setRequestedVersions(copyColumn(requestedVersions))
+                .setEventCounts(copyColumn(eventCounts))
+                .setEvents(copyColumn(events))
+                .setTtlsMs(copyColumn(ttlsMs))
+                .setNotAfterTimesMs(copyColumn(notAfterTimesMs))
+                .setChannels(copyColumn(channels))
+                .setNewOwners(copyColumn(newOwners))
+                .setScannedEvents(copyColumn(scannedEvents))
+                .build();
+    }
+
+    private static ByteString copyColumn(ByteWriter column) {
+        return ByteString.copyFrom(column.getArray(), 0, column.getLength());
     }
 }

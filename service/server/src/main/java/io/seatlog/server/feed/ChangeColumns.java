@@ -1,8 +1,6 @@
 package io.seatlog.server.feed;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnknownFieldSet;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeBatchOrBuilder;
@@ -33,20 +31,11 @@ final class ChangeColumns {
         carts.clearColumns();
     }
 
-    /** Returns {@code batch} as a gRPC client receives it. Until then, its {@code cart_changes} are only bytes. */
-    static ChangeBatch decodeCartChanges(ChangeBatch batch) {
-        try {
-            return batch.getUnknownFields().isEmpty() ? batch : ChangeBatch.parseFrom(batch.toByteString());
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException("cart_changes is malformed", exception);
-        }
-    }
-
-    /** Includes the notices. Requires {@link #decodeCartChanges}. */
+    /** Includes the notices. */
     static int countChanges(ChangeBatchOrBuilder batch) {
         return batch.getOperationsCount()
                 + batch.getCatalogChangesCount()
-                + batch.getCartChanges().getCartIdsCount()
+                + batch.getCartChanges().getOperations().size()
                 + batch.getExpiryNoticesCount();
     }
 
@@ -106,12 +95,10 @@ final class ChangeColumns {
                 .build();
     }
 
-    /** Returns a batch without a cursor. See {@link #decodeCartChanges}. */
+    /** Returns a batch without a cursor. */
     ChangeBatch.Builder finishColumns() {
         if (carts.getChangeCount() > 0) {
-            columns.setUnknownFields(UnknownFieldSet.newBuilder()
-                    .mergeLengthDelimitedField(ChangeBatch.CART_CHANGES_FIELD_NUMBER, carts.encodeColumns())
-                    .build());
+            columns.setCartChanges(carts.buildColumns());
         }
         return columns.setRequestIds(ByteString.copyFrom(requestIds.getArray(), 0, requestIds.getLength()));
     }

@@ -144,11 +144,10 @@ final class ChangesRoute {
         private boolean collectBatches() throws StatusException {
             long deadlineNanos = System.nanoTime() + MAX_SCAN_NANOS;
             while (true) {
-                ChangeBatch encodedBatch = queries.pollBatch(reader, Math.max(1, limit - changeCount));
-                if (encodedBatch == null) {
+                ChangeBatch batch = queries.pollBatch(reader, Math.max(1, limit - changeCount));
+                if (batch == null) {
                     return false;
                 }
-                ChangeBatch batch = ChangeColumns.decodeCartChanges(encodedBatch);
                 if (batch.getIsReplaying()) {
                     if (System.nanoTime() - deadlineNanos >= 0) {
                         return true;

@@ -39,7 +39,12 @@ final class HistoryWarmup implements StreamObserver<ChangeBatch> {
         var _ = SeatHistoryGrpc.newFutureStub(channel).getOwnership(request.build());
         ChangeFeedGrpc.newStub(channel)
                 .withDeadlineAfter(WATCH_MILLIS, TimeUnit.MILLISECONDS)
-                .watch(WatchRequest.newBuilder().setFromOldest(true).setFilter(filter).build(), this);
+                .watch(
+                        WatchRequest.newBuilder()
+                                .setFromOldest(true)
+                                .setFilter(filter)
+                                .build(),
+                        this);
     }
 
     @Override

@@ -277,7 +277,7 @@ public final class FeedBenchmark {
             for (var next = reader.pollBatch(Integer.MAX_VALUE);
                     next != null;
                     next = reader.pollBatch(Integer.MAX_VALUE)) {
-                changeCount += ChangeColumns.countChanges(ChangeColumns.decodeCartChanges(next.build()));
+                changeCount += ChangeColumns.countChanges(next);
             }
             long nanos = System.nanoTime() - startNanos;
             if (changeCount <= 100) {

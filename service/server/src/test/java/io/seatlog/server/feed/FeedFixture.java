@@ -120,7 +120,7 @@ final class FeedFixture implements AutoCloseable {
     static List<ChangeBatch> readBatches(FeedReader reader, int maxCommandCount) throws StatusException {
         List<ChangeBatch> batches = new ArrayList<>();
         for (var batch = reader.pollBatch(maxCommandCount); batch != null; batch = reader.pollBatch(maxCommandCount)) {
-            batches.add(ChangeColumns.decodeCartChanges(batch.build()));
+            batches.add(batch.build());
         }
         return batches;
     }

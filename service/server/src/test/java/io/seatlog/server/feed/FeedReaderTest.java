@@ -12,16 +12,27 @@ import static io.seatlog.server.feed.FeedFixture.readOwners;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seatlog.api.CartColumnReader;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFilter;
 import io.seatlog.api.ExpiryNotice;
 import io.seatlog.api.WatchRequest;
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogLimits;
+import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.Item;
+import io.seatlog.catalog.Section;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.BatchReader;
+import io.seatlog.mapping.RequestMapper;
+import io.seatlog.mapping.ResponseMapper;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -53,6 +64,40 @@ class FeedReaderTest {
             replica.executeBatch(2 * SECOND, batch, BitSet.valueOf(new long[] {0b0111}));
             replica.advanceWatermark(2 * SECOND);
             assertThat(readOwners(reader)).containsExactly(3L, 1L);
+        }
+    }
+
+    @Test
+    void cartColumnsHoldTheLargestValues() throws Exception {
+        try (var replica = new FeedFixture(directory, 1 << 20)) {
+            long id = Long.MAX_VALUE;
+            String channel = "c".repeat(CatalogLimits.MAX_CHANNEL_LENGTH);
+            int lastSection = CatalogLimits.MAX_SECTIONS - 1;
+            List<Section> sections = new ArrayList<>(Collections.nCopies(lastSection, Section.createGeneral(1)));
+            sections.add(Section.createSeated(70_000, 1_000));
+            List<Item> seats = IntStream.range(0, CatalogLimits.MAX_CART_SEATS)
+                    .mapToObj(index -> Item.ofSeats(id, lastSection, 69_999 - 2 * index, 1))
+                    .toList();
+            List<CatalogRecord> expectedRecords = new ArrayList<>();
+            for (CatalogCommand command : List.of(
+                    new CatalogCommand.CreateEvent(id, sections),
+                    new CatalogCommand.Block(id, 0, channel, seats),
+                    new CatalogCommand.Hold(id, id - 1, CatalogLimits.MAX_TTL_MS, channel, 9_000, seats),
+                    new CatalogCommand.Extend(id, id - 1, List.of(id), 1, CatalogLimits.MAX_TTL_MS),
+                    new CatalogCommand.Purchase(id, id - 1, List.of(id), 0),
+                    new CatalogCommand.Scan(id, id - 1, List.of(id), 0, id))) {
+                CatalogResult result = replica.executeCommand((1 + expectedRecords.size()) * SECOND, command);
+                assertThat(result).isInstanceOf(CatalogResult.Success.class);
+                expectedRecords.add(new CatalogRecord(command, result));
+            }
+            replica.advanceWatermark(9 * SECOND);
+
+            assertThat(readBatches(replica.openReader(WatchRequest.newBuilder(), 0), 100).stream()
+                            .flatMap(batch -> CartColumnReader.listCatalogChanges(batch).stream())
+                            .map(change -> new CatalogRecord(
+                                    RequestMapper.toCommand(change.getRequest()),
+                                    ResponseMapper.toResult(change.getResponse()))))
+                    .containsExactlyElementsOf(expectedRecords);
         }
     }
 

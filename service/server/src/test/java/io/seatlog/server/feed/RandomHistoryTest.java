@@ -3,7 +3,6 @@ package io.seatlog.server.feed;
 import static io.seatlog.server.feed.FeedFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seatlog.api.CartChangeColumns;
 import io.seatlog.api.CartColumnReader;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.api.ChangeFilter;
@@ -273,10 +272,10 @@ class RandomHistoryTest {
         }
         var request = WatchRequest.newBuilder().setFailedCommands(WatchRequest.FailedCommands.FAILED_COMMANDS_NONE);
         List<CatalogChange> changes = new ArrayList<>();
-        Set<CartChangeColumns.Operation> operations = new HashSet<>();
+        Set<Byte> operations = new HashSet<>();
         for (var batch : FeedFixture.readBatches(replica.openReader(request, 0), 100)) {
             changes.addAll(CartColumnReader.listCatalogChanges(batch));
-            operations.addAll(batch.getCartChanges().getOperationsList());
+            batch.getCartChanges().getOperations().forEach(operations::add);
         }
         assertThat(changes).hasSize(successesByRequestId.size()).isEqualTo(expectedChanges);
         assertThat(operations).hasSizeGreaterThanOrEqualTo(7);
