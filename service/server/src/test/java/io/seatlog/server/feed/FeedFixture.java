@@ -36,11 +36,17 @@ final class FeedFixture implements AutoCloseable {
 
     final ChangeFeed feed;
     ExpiryTrackers trackers;
-    final Inventory inventory = createInventory();
-    final CommandApplier applier = new CommandApplier(inventory, 3600 * SECOND);
+    final Inventory inventory;
+    final CommandApplier applier;
     private long lastRequestId;
 
     FeedFixture(Path directory, long memoryBytes) {
+        this(directory, memoryBytes, createInventory());
+    }
+
+    FeedFixture(Path directory, long memoryBytes, Inventory inventory) {
+        this.inventory = inventory;
+        applier = new CommandApplier(inventory, 3600 * SECOND);
         feed = new ChangeFeed(new FeedOptions(
                 directory.resolve("feed"),
                 new UUID(1, 2),

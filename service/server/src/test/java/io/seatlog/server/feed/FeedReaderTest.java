@@ -22,6 +22,7 @@ import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.Section;
+import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.BatchReader;
@@ -69,7 +70,7 @@ class FeedReaderTest {
 
     @Test
     void cartColumnsHoldTheLargestValues() throws Exception {
-        try (var replica = new FeedFixture(directory, 1 << 20)) {
+        try (var replica = new FeedFixture(directory, 1 << 20, new Inventory(1, 1_000_000))) {
             long id = Long.MAX_VALUE;
             String channel = "c".repeat(CatalogLimits.MAX_CHANNEL_LENGTH);
             int lastSection = CatalogLimits.MAX_SECTIONS - 1;
