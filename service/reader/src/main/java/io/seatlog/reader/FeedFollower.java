@@ -1,6 +1,7 @@
 package io.seatlog.reader;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.seatlog.reader.BlockStream.SILENCE_TIMEOUT;
 
 import io.grpc.Context;
 import io.grpc.Status;
@@ -13,19 +14,17 @@ import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.client.Endpoint;
 import io.seatlog.config.ClusterConfig;
-import io.seatlog.feed.BlockCodec;
 import io.seatlog.feed.ChangeBlock;
+import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.backup.BackupParts;
 import io.seatlog.server.feed.StateReplayer;
 import io.seatlog.server.metrics.MetricsExporter;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +35,7 @@ import org.slf4j.LoggerFactory;
 final class FeedFollower {
     private static final Logger LOG = LoggerFactory.getLogger(FeedFollower.class);
 
-    /** A voter with a quorum sends a block at least every 60 ms. */
-    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
-
-    /** An age above this value that does not fall within this time ends the stream. */
+    /** An age above this value that does not fall within this time ends the stream, if the source is the slower side. */
     private static final Duration MAX_LAG = Duration.ofSeconds(2);
 
     /** The nearest voter may be back after a failover. */
@@ -60,6 +56,7 @@ final class FeedFollower {
     private final @Nullable Endpoint upstreamReader;
     private final ChangeVerifier verifier;
     private final BackupCache backups;
+    private final HeapGate heapGate;
     private final AtomicLong loadCount = new AtomicLong();
     private final AtomicLong failureCount = new AtomicLong();
     private volatile boolean isCorrupted;
@@ -67,6 +64,10 @@ final class FeedFollower {
     /** Null while a backup is needed. */
     private @Nullable StateReplayer replayer;
 
+    /** Of the last backup. One that does not fit is not downloaded again. */
+    private long backupCatalogSeats;
+
+    private long backupBytes;
     private long horizonMicros;
     private String sourceName = "";
     private boolean hasUpstreamFailed;
@@ -82,7 +83,8 @@ final class FeedFollower {
             CredentialSource credentials,
             @Nullable Endpoint upstreamReader,
             ChangeVerifier verifier,
-            BackupCache backups) {
+            BackupCache backups,
+            HeapGate heapGate) {
         this.config = config;
         this.inventory = inventory;
         this.getSeatCount = getSeatCount;
@@ -92,6 +94,7 @@ final class FeedFollower {
         this.upstreamReader = upstreamReader;
         this.verifier = verifier;
         this.backups = backups;
+        this.heapGate = heapGate;
         inventory.setCorruptionHandler(_ -> {
             isCorrupted = true;
             clock.withdrawState();
@@ -128,6 +131,8 @@ final class FeedFollower {
     }
 
     private void followNextSource() throws IOException, StatusException, InterruptedException {
+        heapGate.checkCapacity(backupCatalogSeats, backupBytes);
+        heapGate.checkState();
         if (upstreamReader != null && replayer != null && !hasUpstreamFailed) {
             hasUpstreamFailed = true;
             sourceName = upstreamReader.host() + ":" + upstreamReader.port();
@@ -178,6 +183,9 @@ final class FeedFollower {
                 header.getSeatCount(),
                 config.clusterId(),
                 config.getSeatCount());
+        backupCatalogSeats = BackupFile.getCatalogSeats(header);
+        backupBytes = Files.size(parts.getFile().path());
+        heapGate.checkCapacity(backupCatalogSeats, backupBytes);
         isCorrupted = false;
         inventory.getSeats().growSeats(header.getSeatCount());
         var loaded = new StateReplayer(inventory, header.getRetryWindowMs(), header.getWatermarkMicros(), parts);
@@ -198,23 +206,37 @@ final class FeedFollower {
                         .setClusterId(config.clusterId().toString())
                         .setAfterMicros(state.getCursorMicros())
                         .build());
-        FeedBlock message = readBlock(call, isVoter);
-        long checkNanos = System.nanoTime();
-        if (checkNanos - startNanos < SILENCE_TIMEOUT.toNanos()) {
-            clock.resetClusterTime(message.getClusterMicros());
+        try (var blocks = new BlockStream(call, state)) {
+            BlockStream.Item first = blocks.takeBlock();
+            if (System.nanoTime() - startNanos < SILENCE_TIMEOUT.toNanos()) {
+                clock.resetClusterTime(first.clusterMicros());
+            }
+            LOG.info("Following {}", source.name());
+            clock.setSourceName(source.name());
+            applyBlocks(state, first, blocks, startNanos + duration.toNanos());
+        } catch (StatusException exception) {
+            if (isVoter && exception.getStatus().getCode() == Status.Code.OUT_OF_RANGE) {
+                discardState();
+            }
+            throw exception;
         }
-        LOG.info("Following {}", source.name());
-        clock.setSourceName(source.name());
+    }
+
+    private void applyBlocks(StateReplayer state, BlockStream.Item first, BlockStream blocks, long endNanos)
+            throws IOException, StatusException, InterruptedException {
+        long checkNanos = System.nanoTime();
         long checkedAgeMillis = measureAgeMillis(state);
-        for (; System.nanoTime() - startNanos < duration.toNanos(); message = readBlock(call, isVoter)) {
-            clock.addClusterTime(message.getClusterMicros());
+        for (BlockStream.Item item = first; System.nanoTime() - endNanos < 0; item = blocks.takeBlock()) {
+            clock.addClusterTime(item.clusterMicros());
             inventory.getSeats().growSeats(getSeatCount.getAsInt());
-            applyBlock(
-                    state,
-                    BlockCodec.decodeBlock(ByteBuffer.wrap(message.getBlock().toByteArray())));
-            if (System.nanoTime() - checkNanos > MAX_LAG.toNanos()) {
+            heapGate.checkState();
+            applyBlock(state, item.prepared());
+            long elapsedNanos = System.nanoTime() - checkNanos;
+            if (elapsedNanos > MAX_LAG.toNanos()) {
                 long ageMillis = measureAgeMillis(state);
-                if (ageMillis > MAX_LAG.toMillis() && ageMillis >= checkedAgeMillis) {
+                // A reader that is itself too slow would only lose more time by changing voters.
+                boolean isSourceSlower = blocks.takeWaitedNanos() > elapsedNanos / 2;
+                if (isSourceSlower && ageMillis > MAX_LAG.toMillis() && ageMillis >= checkedAgeMillis) {
                     throw new IOException("the state is " + ageMillis + " ms old and does not catch up");
                 }
                 checkNanos = System.nanoTime();
@@ -228,25 +250,6 @@ final class FeedFollower {
 
     private long measureAgeMillis(StateReplayer state) {
         return clock.readCurrentMillis() - state.getCursorMicros() / 1000;
-    }
-
-    private FeedBlock readBlock(BlockingClientCall<?, FeedBlock> call, boolean isVoter)
-            throws IOException, StatusException, InterruptedException {
-        FeedBlock message;
-        try {
-            message = call.read(SILENCE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (TimeoutException exception) {
-            throw new IOException("no block within " + SILENCE_TIMEOUT.toMillis() + " ms", exception);
-        } catch (StatusException exception) {
-            if (isVoter && exception.getStatus().getCode() == Status.Code.OUT_OF_RANGE) {
-                discardState();
-            }
-            throw exception;
-        }
-        if (message == null) {
-            throw new IOException("the stream has ended");
-        }
-        return message;
     }
 
     /** Waits while too many changes are unconfirmed, and fails if the state is known to be wrong. */
@@ -268,10 +271,12 @@ final class FeedFollower {
         }
     }
 
-    private void applyBlock(StateReplayer state, ChangeBlock block) throws IOException, InterruptedException {
+    private void applyBlock(StateReplayer state, StateReplayer.PreparedBlock prepared)
+            throws IOException, InterruptedException {
+        ChangeBlock block = prepared.block();
         awaitConfirmation();
         try {
-            state.applyBlock(block);
+            state.applyBlock(prepared);
         } catch (RuntimeException exception) {
             discardState();
             LOG.error("A change does not fit the state, so the reader loads a new backup", exception);

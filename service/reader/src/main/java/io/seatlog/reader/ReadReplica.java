@@ -65,9 +65,14 @@ public final class ReadReplica implements AutoCloseable {
     /**
      * Returns once the reader listens. It serves stale reads later, when it has loaded the state.
      *
-     * @throws IOException if an address, the data directory or a credential file is unavailable
+     * @throws IOException if an address, the data directory or a credential file is unavailable, or the heap is too small
      */
     public static ReadReplica start(ClusterConfig config, ReaderOptions options, CredentialSource credentials)
+            throws IOException {
+        return start(config, options, credentials, Runtime.getRuntime().maxMemory());
+    }
+
+    static ReadReplica start(ClusterConfig config, ReaderOptions options, CredentialSource credentials, long heapBytes)
             throws IOException {
         config.requireSecurityBeyondLoopback();
         Closer resources = Closer.create();
@@ -90,6 +95,9 @@ public final class ReadReplica implements AutoCloseable {
                 resources.register(feed::close);
                 voters.addListener(feed::setVoters);
             }
+            var heapGate = new HeapGate(inventory, heapBytes, feed == null ? 0 : feed.getMaxRetainedBytes());
+            resources.register(heapGate::close);
+            heapGate.checkCapacity(config.getCatalogSeats(), 0);
             var log = new ForwardingLog(voters.getVoters(), credentials, clock);
             resources.register(log::close);
             voters.addListener(log::setVoters);
@@ -141,7 +149,8 @@ public final class ReadReplica implements AutoCloseable {
                     credentials,
                     options.upstreamReader(),
                     verifier,
-                    backups);
+                    backups,
+                    heapGate);
             follower.registerMetrics(frontEnd.getMetrics());
             return new ReadReplica(resources, frontEnd, follower);
         } catch (IOException | RuntimeException exception) {

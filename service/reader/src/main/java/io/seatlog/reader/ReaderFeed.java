@@ -27,6 +27,10 @@ final class ReaderFeed implements FeedHost, AutoCloseable {
         feed.startFeed();
     }
 
+    long getMaxRetainedBytes() {
+        return feed.getMaxRetainedBytes();
+    }
+
     FeedServices getServices() {
         return services;
     }

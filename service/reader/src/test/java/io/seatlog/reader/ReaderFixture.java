@@ -148,6 +148,16 @@ final class ReaderFixture implements AutoCloseable {
                 () -> ClientCredentials.PLAINTEXT.withClusterId(readerConfig.clusterId()));
     }
 
+    /** The reader keeps no feed, and assumes a heap of {@code heapBytes}. */
+    ReadReplica startReader(String name, long heapBytes) throws IOException {
+        var anyPort = new InetSocketAddress(InetAddress.ofLiteral(ReplicaConfig.DEFAULT_HOST), 0);
+        return ReadReplica.start(
+                config,
+                new ReaderOptions(name, directory.resolve(name), anyPort, anyPort, MAX_STALENESS, false, null),
+                () -> ClientCredentials.PLAINTEXT.withClusterId(config.clusterId()),
+                heapBytes);
+    }
+
     static ClientOptions createClientOptions(int grpcPort) {
         return new ClientOptions(List.of(new Endpoint(ReplicaConfig.DEFAULT_HOST, grpcPort)));
     }

@@ -153,7 +153,7 @@ class CatalogLanesTest {
                 successes.add(success);
             }
         }
-        reader.replayChanges(changes, successes);
+        reader.prepareReplay(changes, successes).run();
     }
 
     /** Returns the changes, followed by all partitions. */

@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A read throws {@link CatalogRestoringException} during a restore.
  */
 public final class Catalog implements IncrementalStateMachine, CatalogView {
-    /** How many changes to pass to {@link #replayChanges} at once. */
-    public static final int REPLAY_WINDOW_SIZE = LaneScheduler.MAX_WINDOW_SIZE;
-
     private static final long BYTES_PER_SEAT = 24;
     private static final long UNRESERVED_SEATS = 10_000_000;
 
@@ -145,18 +142,19 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         changes.endStep();
     }
 
-    /** Like {@link #replayChanges} with one change. */
+    /** Like {@link #prepareReplay} with one change, which it applies at once. */
     public void replayChange(CatalogCommand command, CatalogResult.Success result) {
         checkReplay(command, executeCommand(command, result.timeMs(), inferStartMs(command, result)), result);
     }
 
     /**
-     * Applies changes that a voter has executed. The successful commands alone, in an order that keeps that of each key,
-     * give the voter's state.
+     * Schedules changes that a voter has executed, on any thread. The successful commands alone, in an order that keeps that of each
+     * key, give the voter's state.
      *
-     * @throws IllegalStateException if a command has another result here
+     * @return applies them, and throws {@link IllegalStateException} if a command has another result here
      */
-    public void replayChanges(List<? extends CatalogCommand> commands, List<? extends CatalogResult.Success> results) {
+    public Runnable prepareReplay(
+            List<? extends CatalogCommand> commands, List<? extends CatalogResult.Success> results) {
         ScheduledCommands schedule = createSchedule(commands.size());
         var keys = new CatalogKeys();
         for (int position = 0; position < commands.size(); position++) {
@@ -165,10 +163,12 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
             schedule.addCommand(command, keys.load(command), result.timeMs(), inferStartMs(command, result));
         }
         schedule.endWindow();
-        executeSchedule(schedule);
-        for (int position = 0; position < commands.size(); position++) {
-            checkReplay(commands.get(position), schedule.getResultAt(position), results.get(position));
-        }
+        return () -> {
+            executeSchedule(schedule);
+            for (int position = 0; position < commands.size(); position++) {
+                checkReplay(commands.get(position), schedule.getResultAt(position), results.get(position));
+            }
+        };
     }
 
     private static long inferStartMs(CatalogCommand command, CatalogResult result) {
@@ -259,6 +259,11 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     @Override
     public long getExcessBytes() {
         return Math.max(0, tables.getAllocatedBytes() - getMaxStateBytes().orElseThrow());
+    }
+
+    /** Returns the heap that the tables take. For the executing thread. */
+    public long getAllocatedBytes() {
+        return tables.getAllocatedBytes();
     }
 
     /** Like {@link #getExcessBytes} at the last watermark, without the memory that new carts can reuse. Does not block. */

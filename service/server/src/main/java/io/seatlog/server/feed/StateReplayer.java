@@ -9,7 +9,6 @@ import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.ResultCodec;
-import io.seatlog.catalog.state.Catalog;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
@@ -37,6 +36,9 @@ public final class StateReplayer {
     /** A later change can have a timestamp below the cursor, and cleanup must stay below all of those. */
     private static final long CLEANUP_DELAY_MICROS = 10_000_000;
 
+    /** A block whose catalog changes are decoded and scheduled. They share no state with numbered seats. */
+    public record PreparedBlock(ChangeBlock block, Runnable replayCatalog, boolean hasSeatChanges) {}
+
     private record RecordedResult(long requestIdHigh, long requestIdLow, byte[] bytes) {}
 
     private final Inventory inventory;
@@ -44,8 +46,6 @@ public final class StateReplayer {
     private final CatalogKeys catalogKeys = new CatalogKeys();
     private final ByteWriter payload = new ByteWriter(64);
     private final Queue<RecordedResult> recordedResults = new ArrayDeque<>();
-    private List<CatalogCommand> windowCommands = new ArrayList<>();
-    private List<CatalogResult.Success> windowResults = new ArrayList<>();
     private @Nullable CommandApplier applier;
     private long cursorMicros;
     private long batchTimestampMicros;
@@ -81,50 +81,60 @@ public final class StateReplayer {
         return applier.captureSnapshot();
     }
 
+    /** Does the part of {@link #applyBlock} that needs no state. Any thread may call this. */
+    public PreparedBlock prepareBlock(ChangeBlock block) {
+        List<CatalogCommand> commands = new ArrayList<>();
+        List<CatalogResult.Success> results = new ArrayList<>();
+        for (var change = new BlockReader(block); change.moveToNext(); ) {
+            if (change.isSuccessful() && CommandCodec.isCatalogCommand(change)) {
+                commands.add(CommandCodec.readPayload(change.readPayload()));
+                results.add((CatalogResult.Success) ResultCodec.readResult(change.readResult()));
+            }
+        }
+        return new PreparedBlock(
+                block, inventory.getCatalog().prepareReplay(commands, results), commands.size() < block.changeCount());
+    }
+
     /** @throws IllegalStateException if a change does not fit the state, which is then unusable */
     public void applyBlock(ChangeBlock block) {
+        applyBlock(applier == null ? prepareBlock(block) : new PreparedBlock(block, () -> {}, false));
+    }
+
+    /** Like {@link #applyBlock(ChangeBlock)}. */
+    public void applyBlock(PreparedBlock prepared) {
+        ChangeBlock block = prepared.block;
         checkArgument(
                 block.afterMicros() == cursorMicros,
                 "the block follows the rank %s; expected %s",
                 block.afterMicros(),
                 cursorMicros);
-        CommandApplier deduplicator = applier;
-        for (var change = new BlockReader(block); change.moveToNext(); ) {
-            if (change.isSuccessful() && deduplicator == null) {
-                replayChange(change);
-            } else if (change.isSuccessful() && deduplicator != null) {
-                addToBatch(deduplicator, change);
-            }
+        if (applier == null) {
+            replayBlock(prepared);
+        } else {
+            deduplicateBlock(applier, block);
         }
         cursorMicros = block.throughMicros();
-        if (deduplicator != null) {
-            applyBatch(deduplicator);
-            deduplicator.expireResults(cursorMicros - CLEANUP_DELAY_MICROS);
-        } else {
-            replayCatalogWindow();
-            inventory.getCatalog().discardChanges();
-        }
         inventory.onWatermarkAdvanced(Math.max(0, cursorMicros - CLEANUP_DELAY_MICROS));
     }
 
-    /** Catalog changes wait for a window, so that their cache misses overlap. They share no state with numbered seats. */
-    private void replayChange(Change change) {
-        if (!CommandCodec.isCatalogCommand(change)) {
-            inventory.replayChange(change, change.readResult());
-            return;
-        }
-        windowCommands.add(CommandCodec.readPayload(change.readPayload()));
-        windowResults.add((CatalogResult.Success) ResultCodec.readResult(change.readResult()));
-        if (windowCommands.size() == Catalog.REPLAY_WINDOW_SIZE) {
-            replayCatalogWindow();
+    private void replayBlock(PreparedBlock prepared) {
+        prepared.replayCatalog.run();
+        inventory.getCatalog().discardChanges();
+        for (var change = new BlockReader(prepared.block); prepared.hasSeatChanges && change.moveToNext(); ) {
+            if (change.isSuccessful() && !CommandCodec.isCatalogCommand(change)) {
+                inventory.replayChange(change, change.readResult());
+            }
         }
     }
 
-    private void replayCatalogWindow() {
-        inventory.getCatalog().replayChanges(windowCommands, windowResults);
-        // A young list needs no work of the collector's write barrier.
-        windowCommands = new ArrayList<>(Catalog.REPLAY_WINDOW_SIZE);
-        windowResults = new ArrayList<>(Catalog.REPLAY_WINDOW_SIZE);
+    private void deduplicateBlock(CommandApplier deduplicator, ChangeBlock block) {
+        for (var change = new BlockReader(block); change.moveToNext(); ) {
+            if (change.isSuccessful()) {
+                addToBatch(deduplicator, change);
+            }
+        }
+        applyBatch(deduplicator);
+        deduplicator.expireResults(block.throughMicros() - CLEANUP_DELAY_MICROS);
     }
 
     /** The table recognizes a request by the bytes of its command, so they are those that the replica executed. */

@@ -1,0 +1,86 @@
+package io.seatlog.reader;
+
+import com.google.common.base.Throwables;
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
+import io.seatlog.api.FeedBlock;
+import io.seatlog.feed.BlockCodec;
+import io.seatlog.server.feed.StateReplayer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** The blocks of one source. A thread of its own receives and decodes them, a little ahead of the one that takes them. */
+final class BlockStream implements AutoCloseable {
+    /** A voter with a quorum sends a block at least every 60 ms. */
+    static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final int MAX_PREPARED_BLOCKS = 2;
+
+    /** @param clusterMicros the source's time when it sent the block */
+    record Item(StateReplayer.PreparedBlock prepared, long clusterMicros) {}
+
+    private final BlockingClientCall<?, FeedBlock> call;
+    private final StateReplayer replayer;
+    private final ExecutorService decoder = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("feed-decoder").factory());
+    private final Queue<Future<Item>> items = new ArrayDeque<>();
+    private long waitedNanos;
+
+    BlockStream(BlockingClientCall<?, FeedBlock> call, StateReplayer replayer) {
+        this.call = call;
+        this.replayer = replayer;
+    }
+
+    Item takeBlock() throws IOException, StatusException, InterruptedException {
+        while (items.size() <= MAX_PREPARED_BLOCKS) {
+            items.add(decoder.submit(this::receiveBlock));
+        }
+        long startNanos = System.nanoTime();
+        try {
+            return items.remove().get();
+        } catch (ExecutionException exception) {
+            Throwable cause = Objects.requireNonNull(exception.getCause());
+            Throwables.throwIfInstanceOf(cause, StatusException.class);
+            Throwables.throwIfUnchecked(cause);
+            throw new IOException(cause.getMessage(), cause);
+        } finally {
+            waitedNanos += System.nanoTime() - startNanos;
+        }
+    }
+
+    /** Returns for how long {@link #takeBlock} has waited since the last call. */
+    long takeWaitedNanos() {
+        long nanos = waitedNanos;
+        waitedNanos = 0;
+        return nanos;
+    }
+
+    private Item receiveBlock() throws IOException, StatusException, InterruptedException {
+        FeedBlock message;
+        try {
+            message = call.read(SILENCE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException exception) {
+            throw new IOException("no block within " + SILENCE_TIMEOUT.toMillis() + " ms", exception);
+        }
+        if (message == null) {
+            throw new IOException("the stream has ended");
+        }
+        var bytes = ByteBuffer.wrap(message.getBlock().toByteArray());
+        return new Item(replayer.prepareBlock(BlockCodec.decodeBlock(bytes)), message.getClusterMicros());
+    }
+
+    @Override
+    public void close() {
+        decoder.shutdownNow();
+    }
+}
