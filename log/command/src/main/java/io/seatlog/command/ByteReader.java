@@ -127,6 +127,10 @@ public final class ByteReader {
         return Arrays.copyOfRange(data, start, position);
     }
 
+    public boolean hasSameRemaining(ByteReader other) {
+        return Arrays.equals(data, position, limit, other.data, other.position, other.limit);
+    }
+
     public void copyRemainingTo(ByteWriter target) {
         target.writeShortBytes(data, position, limit - position);
         position = limit;

@@ -65,11 +65,15 @@ final class Fields {
         output.writeVarint(items.size());
         for (int index = 0; index < items.size(); index++) {
             Item item = items.get(index);
-            output.writeVarint(item.event());
-            output.writeVarint(item.section());
-            output.writeVarint(item.firstSeat() + 1L);
-            output.writeVarint(item.count());
+            writeItem(output, item.event(), item.section(), item.firstSeat(), item.count());
         }
+    }
+
+    static void writeItem(ByteWriter output, long event, int section, int firstSeat, int count) {
+        output.writeVarint(event);
+        output.writeVarint(section);
+        output.writeVarint(firstSeat + 1L);
+        output.writeVarint(count);
     }
 
     static List<Item> readItems(ByteReader input) {

@@ -93,11 +93,7 @@ public final class ResultCodec {
                 | (cart.items().isEmpty() ? 0 : HAS_ITEMS)
                 | (cart.freedItems().isEmpty() ? 0 : HAS_FREED_ITEMS)
                 | (cart.scannedEvents().isEmpty() ? 0 : HAS_SCANNED_EVENTS);
-        writeHeader(output, header, cart.timeMs());
-        output.writeVarint(cart.version());
-        if (hasDeadline(cart.state())) {
-            output.writeSignedVarint(cart.expiresAtMs() - cart.timeMs());
-        }
+        writeCartFields(output, header, cart.timeMs(), cart.state(), cart.version(), cart.expiresAtMs());
         if ((header & HAS_ITEMS) != 0) {
             writeItems(output, cart.items());
         }
@@ -107,6 +103,35 @@ public final class ResultCodec {
         if ((header & HAS_SCANNED_EVENTS) != 0) {
             writeIds(output, cart.scannedEvents());
         }
+    }
+
+    private static void writeCartFields(
+            ByteWriter output, int header, long timeMs, CartState state, long version, long expiresAtMs) {
+        writeHeader(output, header, timeMs);
+        output.writeVarint(version);
+        if (hasDeadline(state)) {
+            output.writeSignedVarint(expiresAtMs - timeMs);
+        }
+    }
+
+    /** Appends a {@link CartResult} whose only list follows from {@code itemCount} calls of {@link #writeItem}. */
+    public static void startCartResult(
+            ByteWriter output,
+            long timeMs,
+            CartState state,
+            long version,
+            long expiresAtMs,
+            boolean areItemsFreed,
+            int itemCount) {
+        int list = itemCount == 0 ? 0 : areItemsFreed ? HAS_FREED_ITEMS : HAS_ITEMS;
+        writeCartFields(output, CART | state.ordinal() | list, timeMs, state, version, expiresAtMs);
+        if (itemCount > 0) {
+            output.writeVarint(itemCount);
+        }
+    }
+
+    public static void writeItem(ByteWriter output, long event, int section, int firstSeat, int count) {
+        Fields.writeItem(output, event, section, firstSeat, count);
     }
 
     static boolean hasDeadline(CartState state) {

@@ -7,7 +7,6 @@ import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the new items of a hold, an exchange or an import, and takes their seats, all or none. */
@@ -23,14 +22,14 @@ final class Allocator {
     }
 
     /** @param needsSeats whether an item in a seated section must name its seats */
-    static @Nullable Failure checkPosition(EventLayout layout, Item item, int itemIndex, boolean needsSeats) {
-        if (item.section() >= layout.getSectionCount()) {
-            return blameItem(CatalogStatus.SECTION_NOT_FOUND, item, itemIndex);
+    static CatalogStatus checkPosition(EventLayout layout, int section, int firstSeat, int count, boolean needsSeats) {
+        if (section >= layout.getSectionCount()) {
+            return CatalogStatus.SECTION_NOT_FOUND;
         }
-        boolean isValid = layout.isGeneral(item.section())
-                ? !item.hasSeats()
-                : item.hasSeats() ? item.firstSeat() + item.count() <= layout.getCapacity(item.section()) : !needsSeats;
-        return isValid ? null : blameItem(CatalogStatus.SEAT_NOT_FOUND, item, itemIndex);
+        boolean isValid = layout.isGeneral(section)
+                ? firstSeat == Item.NO_SEAT
+                : firstSeat != Item.NO_SEAT ? firstSeat + count <= layout.getCapacity(section) : !needsSeats;
+        return isValid ? CatalogStatus.OK : CatalogStatus.SEAT_NOT_FOUND;
     }
 
     /**
@@ -40,29 +39,31 @@ final class Allocator {
      * @param oldCart the cart before an exchange
      */
     @Nullable
-    Failure checkItems(NamedEvents named, List<Item> items, long owner, @Nullable Cart oldCart, boolean isImport) {
+    Failure checkItems(NamedEvents named, CartRequest request, @Nullable Cart oldCart, boolean isImport) {
         long nowMs = named.getTimeMs();
-        for (int index = 0; index < items.size(); index++) {
-            Item item = items.get(index);
-            Event event = named.getEvent(item.event());
+        for (int item = request.getItemStart(); item < request.getReferenceCount(); item++) {
+            Event event = named.getEvent(request.getEventId(item));
             EventState state = event.getState(nowMs);
             if (state != EventState.OPEN && !(isImport && state == EventState.CLOSED)) {
-                return new Failure(CatalogStatus.NOT_ON_SALE, item.event(), index, 0, null, state);
+                return new Failure(
+                        CatalogStatus.NOT_ON_SALE, event.getId(), item - request.getItemStart(), 0, null, state);
             }
-            Failure failure = checkPosition(event.getSeats().layout, item, index, isImport);
-            if (failure != null) {
-                return failure;
+            int seatCount = request.getSeatCount(item);
+            CatalogStatus status = checkPosition(
+                    event.getSeats().layout, request.getSection(item), request.getFirstSeat(item), seatCount, isImport);
+            if (status != CatalogStatus.OK) {
+                return blameItem(status, request, item);
             }
             if (event.getCartCount() >= event.getMaxCarts()
                     && (oldCart == null || oldCart.findItem(event.getSlot()) < 0)) {
-                return blameItem(CatalogStatus.TOO_MANY_CARTS, item, index);
+                return blameItem(CatalogStatus.TOO_MANY_CARTS, request, item);
             }
-            limits.addDemand(event, item.count());
+            limits.addDemand(event, seatCount);
         }
-        int exceededGroup = limits.findExceededGroup(owner, nowMs);
-        for (int index = 0; exceededGroup != 0 && index < items.size(); index++) {
-            if (named.getEvent(items.get(index).event()).getGroupSlot() == exceededGroup) {
-                return blameItem(CatalogStatus.LIMIT_EXCEEDED, items.get(index), index);
+        int exceededGroup = limits.findExceededGroup(request.getOwner(), nowMs);
+        for (int item = request.getItemStart(); exceededGroup != 0 && item < request.getReferenceCount(); item++) {
+            if (named.getEvent(request.getEventId(item)).getGroupSlot() == exceededGroup) {
+                return blameItem(CatalogStatus.LIMIT_EXCEEDED, request, item);
             }
         }
         return null;
@@ -70,49 +71,68 @@ final class Allocator {
 
     /** Takes the seats of checked items, and appends them to the cart. After a failure, both are as before. */
     @Nullable
-    Failure allocateItems(NamedEvents named, List<Item> items, String channel, Cart cart) {
-        int start = cart.itemCount;
-        Arrays.fill(cart.items, start, start + items.size(), UNALLOCATED);
+    Failure allocateItems(NamedEvents named, CartRequest request, String channel, Cart cart) {
+        int firstItem = request.getItemStart();
+        int itemCount = request.getReferenceCount() - firstItem;
+        if (itemCount > 1) {
+            return allocateSeveralItems(named, request, channel, cart);
+        }
+        cart.items[cart.itemCount] = takeSeats(named, request, firstItem, channel, cart.wasSold());
+        if (cart.items[cart.itemCount] == UNALLOCATED) {
+            return blameItem(CatalogStatus.SEAT_UNAVAILABLE, request, firstItem);
+        }
+        cart.itemCount++;
+        return null;
+    }
+
+    private @Nullable Failure allocateSeveralItems(NamedEvents named, CartRequest request, String channel, Cart cart) {
+        int shift = cart.itemCount - request.getItemStart();
+        int end = shift + request.getReferenceCount();
+        Arrays.fill(cart.items, cart.itemCount, end, UNALLOCATED);
         // Named seats go first, so that a best available run cannot take them.
         for (int pass = 0; pass < 2; pass++) {
-            for (int index = 0; index < items.size(); index++) {
-                Item item = items.get(index);
-                if (item.hasSeats() == (pass == 0)) {
-                    cart.items[start + index] = takeSeats(named.getEvent(item.event()), item, channel, cart.wasSold());
-                    if (cart.items[start + index] == UNALLOCATED) {
-                        undoAllocations(cart, start + items.size());
-                        return blameItem(CatalogStatus.SEAT_UNAVAILABLE, item, index);
+            for (int item = request.getItemStart(); item < request.getReferenceCount(); item++) {
+                if ((request.getFirstSeat(item) != Item.NO_SEAT) == (pass == 0)) {
+                    cart.items[shift + item] = takeSeats(named, request, item, channel, cart.wasSold());
+                    if (cart.items[shift + item] == UNALLOCATED) {
+                        undoAllocations(cart, end);
+                        return blameItem(CatalogStatus.SEAT_UNAVAILABLE, request, item);
                     }
                 }
             }
         }
-        cart.itemCount += items.size();
+        cart.itemCount = end;
         return null;
     }
 
-    private static long takeSeats(Event event, Item item, String channel, boolean isSold) {
+    private static long takeSeats(NamedEvents named, CartRequest request, int item, String channel, boolean isSold) {
+        Event event = named.getEvent(request.getEventId(item));
         EventSeats seats = event.getSeats();
+        int section = request.getSection(item);
+        int count = request.getSeatCount(item);
         int pool = seats.findPool(channel);
-        int offset = pool == EventSeats.NO_POOL ? -1 : findFreeOffset(seats, pool, item);
+        int offset = pool == EventSeats.NO_POOL
+                ? -1
+                : findFreeOffset(seats, pool, section, request.getFirstSeat(item), count);
         if (offset < 0) {
             return UNALLOCATED;
         }
-        long packedItem = PackedItem.packItem(event.getSlot(), offset, item.count(), pool)
+        long packedItem = PackedItem.packItem(event.getSlot(), offset, count, pool)
                 | (event.getGroupSlot() == 0 ? 0 : PackedItem.CHARGED);
-        seats.layout.expectSection(item.section());
+        seats.layout.expectSection(section);
         seats.takeItem(packedItem, isSold);
         return packedItem;
     }
 
-    private static int findFreeOffset(EventSeats seats, int pool, Item item) {
-        int start = seats.layout.getStart(item.section());
-        if (item.hasSeats()) {
-            return seats.isRangeFree(pool, start + item.firstSeat(), item.count()) ? start + item.firstSeat() : -1;
+    private static int findFreeOffset(EventSeats seats, int pool, int section, int firstSeat, int count) {
+        int start = seats.layout.getStart(section);
+        if (firstSeat != Item.NO_SEAT) {
+            return seats.isRangeFree(pool, start + firstSeat, count) ? start + firstSeat : -1;
         }
-        if (seats.layout.isGeneral(item.section())) {
-            return seats.countFreeGeneral(pool, item.section()) >= item.count() ? start : -1;
+        if (seats.layout.isGeneral(section)) {
+            return seats.countFreeGeneral(pool, section) >= count ? start : -1;
         }
-        return seats.findBestRun(pool, item.section(), item.count());
+        return seats.findBestRun(pool, section, count);
     }
 
     private void undoAllocations(Cart cart, int end) {

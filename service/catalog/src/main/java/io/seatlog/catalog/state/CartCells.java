@@ -204,23 +204,37 @@ final class CartCells {
         return state == CartState.SOLD.ordinal() || state == CartState.REFUNDED.ordinal();
     }
 
-    void prefetchCell(PrefetchList list, int slot) {
-        cells.prefetchCell(list, slot);
+    long loadCell(int slot) {
+        return cells.loadWord(slot, CART_ID);
+    }
+
+    long loadCells(int[] slots, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += loadCell(slots[index]);
+        }
+        return sum;
+    }
+
+    long loadFirstItem(int slot) {
+        return cells.loadWord(slot, FIRST_ITEM);
     }
 
     /** Needs the cart's cell. */
-    void prefetchExtension(PrefetchList list, int slot) {
-        extensions.prefetchCell(list, (int) cells.peekWord(slot, VERSION));
+    long loadExtension(int slot) {
+        return extensions.loadWord((int) cells.loadWord(slot, VERSION), 0);
     }
 
-    /** Prefetches the cells of the next {@code cartCount} new carts. */
-    void prefetchFreeCells(PrefetchList list, FreeSlots freeSlots, int cartCount) {
+    /** Loads the cells of the next {@code cartCount} new carts. */
+    long loadFreeCells(FreeSlots freeSlots, int cartCount) {
+        long sum = 0;
         for (int depth = 0; depth < Math.min(cartCount, freeSlots.cells.getSize()); depth++) {
-            cells.prefetchCell(list, (int) freeSlots.cells.peekValue(depth));
+            sum += loadCell((int) freeSlots.cells.peekValue(depth));
         }
         for (int depth = 0; depth < Math.min(cartCount / 8, freeSlots.extensions.getSize()); depth++) {
-            extensions.prefetchCell(list, (int) freeSlots.extensions.peekValue(depth));
+            sum += extensions.loadWord((int) freeSlots.extensions.peekValue(depth), 0);
         }
+        return sum;
     }
 
     void releaseUnusedPages() {

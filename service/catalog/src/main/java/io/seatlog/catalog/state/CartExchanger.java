@@ -1,13 +1,13 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CatalogCommand.Exchange;
 import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogResult.CartResult;
 import io.seatlog.catalog.CatalogResult.Failure;
 import io.seatlog.catalog.CatalogStatus;
-import io.seatlog.catalog.Item;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the active items of a held or sold cart, all or none. */
@@ -28,18 +28,16 @@ final class CartExchanger {
         this.allocator = allocator;
     }
 
-    CatalogResult exchangeItems(Exchange exchange, NamedEvents named, Cart oldCart) {
+    CatalogResult exchangeItems(CartRequest request, String channel, NamedEvents named, Cart oldCart) {
         keepInactiveItems(oldCart);
         int keptCount = newCart.itemCount;
-        Failure failure = keptCount == 0 ? null : checkAgainstKeptItems(exchange.items(), named);
-        failure = failure != null
-                ? failure
-                : allocator.checkItems(named, exchange.items(), oldCart.owner, oldCart, false);
+        Failure failure = keptCount == 0 ? null : checkAgainstKeptItems(request, named);
+        failure = failure != null ? failure : allocator.checkItems(named, request, oldCart, false);
         if (failure != null) {
             return failure;
         }
         changeActiveSeats(oldCart, false);
-        failure = allocator.allocateItems(named, exchange.items(), exchange.channel(), newCart);
+        failure = allocator.allocateItems(named, request, channel, newCart);
         if (failure != null) {
             changeActiveSeats(oldCart, true);
             return failure;
@@ -75,16 +73,18 @@ final class CartExchanger {
         }
     }
 
-    private @Nullable Failure checkAgainstKeptItems(List<Item> items, NamedEvents named) {
+    private @Nullable Failure checkAgainstKeptItems(CartRequest request, NamedEvents named) {
         int seatCount = 0;
-        for (int index = 0; index < items.size(); index++) {
-            Event event = named.getEvent(items.get(index).event());
+        Set<Long> eventIds = new HashSet<>();
+        for (int item = request.getItemStart(); item < request.getReferenceCount(); item++) {
+            Event event = named.getEvent(request.getEventId(item));
             if (!event.isArchived() && newCart.findItem(event.getSlot()) >= 0) {
-                return Failures.blameItem(CatalogStatus.ALREADY_SCANNED, items.get(index), index);
+                return Failures.blameItem(CatalogStatus.ALREADY_SCANNED, request, item);
             }
-            seatCount += items.get(index).count();
+            seatCount += request.getSeatCount(item);
+            eventIds.add(event.getId());
         }
-        int eventCount = Item.listEvents(items).size();
+        int eventCount = eventIds.size();
         for (int index = 0; index < newCart.itemCount; index++) {
             seatCount += PackedItem.getCount(newCart.items[index]);
             eventCount += newCart.isFirstOfEvent(index) ? 1 : 0;
@@ -118,7 +118,8 @@ final class CartExchanger {
     }
 
     private void moveBetweenEvents(NamedEvents named, Cart oldCart) {
-        for (Event event : named.listEvents()) {
+        for (int index = 0; index < named.getCount(); index++) {
+            Event event = named.getEventAt(index);
             boolean wasInEvent = oldCart.findItem(event.getSlot()) >= 0;
             boolean isInEvent = newCart.findItem(event.getSlot()) >= 0;
             if (isInEvent && !wasInEvent) {

@@ -1,25 +1,18 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
-import io.seatlog.catalog.CatalogCommand.CartCommand;
-import io.seatlog.catalog.CatalogCommand.Exchange;
-import io.seatlog.catalog.CatalogCommand.Extend;
-import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogCommand.ImportCarts;
-import io.seatlog.catalog.CatalogCommand.Purchase;
-import io.seatlog.catalog.CatalogCommand.ReadCart;
-import io.seatlog.catalog.CatalogCommand.Refund;
-import io.seatlog.catalog.CatalogCommand.Release;
-import io.seatlog.catalog.CatalogCommand.Scan;
-import io.seatlog.catalog.CatalogCommand.Transfer;
 import io.seatlog.catalog.CatalogLimits;
+import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogResult.CartResult;
 import io.seatlog.catalog.CatalogResult.Failure;
 import io.seatlog.catalog.CatalogResult.ImportResult;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.Item;
+import io.seatlog.catalog.ResultCodec;
 import io.seatlog.catalog.SoldCart;
+import io.seatlog.command.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,62 +43,65 @@ final class CartExecutor {
     }
 
     /** @param startMs the time from which a TTL counts, unless the effective time is later */
-    CatalogResult executeCommand(CartCommand command, long timestampMs, long startMs) {
-        nameEvents(command, timestampMs);
-        if (named.getFirstUnknownId() != 0) {
-            return Failures.blameEventId(CatalogStatus.EVENT_NOT_FOUND, named.getFirstUnknownId());
-        }
-        Failure failure = command instanceof Hold hold ? checkNewHold(hold) : preconditions.loadCart(command, cart);
-        if (failure != null) {
-            return failure;
-        }
-        long ttlStartMs = Math.max(startMs, named.getTimeMs());
-        return switch (command) {
-            case Hold hold -> holdCart(hold, ttlStartMs + hold.ttlMs());
-            case Release _ -> releaseCart();
-            case Purchase _ -> purchaseCart();
-            case Extend extend -> extendCart(ttlStartMs + extend.ttlMs());
-            case Refund _ -> refundCart();
-            case Transfer transfer -> transferCart(transfer.newOwner());
-            case Exchange exchange -> exchanger.exchangeItems(exchange, named, cart);
-            case Scan scan -> scanCart(named.getEvent(scan.event()));
-            case ReadCart _ -> readCart();
-        };
-    }
-
-    private void nameEvents(CartCommand command, long timestampMs) {
+    void executeRequest(CartRequest request, String channel, long timestampMs, long startMs, ByteWriter output) {
         named.startCommand(timestampMs);
-        if (command instanceof Hold hold) {
-            named.addItemEvents(hold.items());
+        named.addEvents(request);
+        named.advanceTime(limits.getOwnerTimeMs(request.getOwner()));
+        CatalogOperation operation = request.getOperation();
+        long ttlStartMs = Math.max(startMs, named.getTimeMs());
+        CatalogResult result;
+        if (named.getFirstUnknownId() != 0) {
+            result = Failures.blameEventId(CatalogStatus.EVENT_NOT_FOUND, named.getFirstUnknownId());
+        } else if (operation == CatalogOperation.HOLD) {
+            result = holdCart(request, channel, ttlStartMs + request.getArgument());
         } else {
-            List<Long> eventIds = command.events();
-            for (int index = 0; index < eventIds.size(); index++) {
-                named.addEvent(eventIds.get(index));
-            }
+            Failure failure = preconditions.loadCart(request, cart);
+            result = failure != null ? failure : changeCart(request, channel, ttlStartMs);
         }
-        if (command instanceof Exchange exchange) {
-            named.addItemEvents(exchange.items());
+        if (result != null) {
+            ResultCodec.writeResult(output, result);
+        } else {
+            boolean areItemsFreed = operation == CatalogOperation.RELEASE || operation == CatalogOperation.REFUND;
+            CartItems.writeResult(output, tables.events, cart, named.getTimeMs(), areItemsFreed);
         }
-        named.advanceTime(limits.getOwnerTimeMs(command.owner()));
     }
 
-    private @Nullable Failure checkNewHold(Hold hold) {
-        if (finder.findCart(hold.cartId(), named, cart) != CartFinder.Match.NONE) {
+    /** Returns null if the result is the cart with its active items. */
+    private @Nullable CatalogResult changeCart(CartRequest request, String channel, long ttlStartMs) {
+        switch (request.getOperation()) {
+            case RELEASE -> releaseCart();
+            case PURCHASE -> purchaseCart();
+            case EXTEND -> extendCart(ttlStartMs + request.getArgument());
+            case REFUND -> refundCart();
+            case TRANSFER -> transferCart(request.getArgument());
+            case EXCHANGE -> {
+                return exchanger.exchangeItems(request, channel, named, cart);
+            }
+            case SCAN -> {
+                return scanCart(named.getEvent(request.getArgument()));
+            }
+            case READ_CART -> {
+                return readCart();
+            }
+            default -> throw new IllegalStateException("operation " + request.getOperation() + " needs no stored cart");
+        }
+        return null;
+    }
+
+    private @Nullable Failure holdCart(CartRequest request, String channel, long deadlineMs) {
+        if (finder.findCart(request.getCartId(), named, cart) != CartFinder.Match.NONE) {
             return new Failure(CatalogStatus.CART_EXISTS);
         }
-        if (hold.notAfterMs() != 0 && hold.notAfterMs() < named.getTimeMs()) {
+        long notAfterMs = request.getCondition();
+        if (notAfterMs != 0 && notAfterMs < named.getTimeMs()) {
             return new Failure(CatalogStatus.NOT_AFTER_PASSED);
         }
-        return hold.notAfterMs() > named.getTimeMs() + CatalogLimits.MAX_NOT_AFTER_LEAD_MS
-                ? new Failure(CatalogStatus.NOT_AFTER_TOO_FAR)
-                : null;
-    }
-
-    private CatalogResult holdCart(Hold hold, long deadlineMs) {
-        long keepUntilMs = hold.notAfterMs() != 0 ? hold.notAfterMs() + 1 : named.getTimeMs() + Cart.GRACE_MS;
-        startCart(hold.cartId(), hold.owner(), CartState.HELD, deadlineMs, keepUntilMs);
-        Failure failure = createCart(hold.items(), hold.channel());
-        return failure != null ? failure : createResult(listActiveItems(), List.of());
+        if (notAfterMs > named.getTimeMs() + CatalogLimits.MAX_NOT_AFTER_LEAD_MS) {
+            return new Failure(CatalogStatus.NOT_AFTER_TOO_FAR);
+        }
+        long keepUntilMs = notAfterMs != 0 ? notAfterMs + 1 : named.getTimeMs() + Cart.GRACE_MS;
+        startCart(request.getCartId(), request.getOwner(), CartState.HELD, deadlineMs, keepUntilMs);
+        return createCart(request, channel);
     }
 
     private void startCart(long cartId, long owner, CartState state, long deadlineMs, long keepUntilMs) {
@@ -121,41 +117,43 @@ final class CartExecutor {
         cart.itemCount = 0;
     }
 
-    private @Nullable Failure createCart(List<Item> items, String channel) {
+    private @Nullable Failure createCart(CartRequest request, String channel) {
         limits.clearDemand();
-        Failure failure = allocator.checkItems(named, items, cart.owner, null, cart.wasSold());
-        failure = failure != null ? failure : allocator.allocateItems(named, items, channel, cart);
+        Failure failure = allocator.checkItems(named, request, null, cart.wasSold());
+        failure = failure != null ? failure : allocator.allocateItems(named, request, channel, cart);
         if (failure == null) {
             limits.creditExpiredHolds(cart.owner, named.getTimeMs());
             limits.chargeCart(cart, 1);
             writer.saveCart(cart);
-            List<Event> events = named.listEvents();
-            for (int index = 0; index < events.size(); index++) {
-                occupancy.addCart(events.get(index), cart);
+            for (int index = 0; index < named.getCount(); index++) {
+                occupancy.addCart(named.getEventAt(index), cart);
             }
         }
         return failure;
     }
 
-    ImportResult importCarts(ImportCarts command, long timestampMs) {
+    /** @param offset that of the first cart's request in {@code words} */
+    ImportResult importCarts(ImportCarts command, long[] words, int offset, long timestampMs) {
+        var request = new CartRequest();
         named.startCommand(timestampMs);
         long ownersTimeMs = 0;
-        for (SoldCart soldCart : command.carts()) {
-            named.addItemEvents(soldCart.items());
-            ownersTimeMs = Math.max(ownersTimeMs, limits.getOwnerTimeMs(soldCart.owner()));
+        for (int index = 0, next = offset; index < command.carts().size(); index++, next = request.getEndOffset()) {
+            named.addEvents(request.moveTo(words, next));
+            ownersTimeMs = Math.max(ownersTimeMs, limits.getOwnerTimeMs(request.getOwner()));
         }
         named.advanceTime(ownersTimeMs);
         long nowMs = named.getTimeMs();
         List<CatalogStatus> statuses = new ArrayList<>(command.carts().size());
         for (SoldCart soldCart : command.carts()) {
-            statuses.add(importCart(soldCart, nowMs));
+            statuses.add(importCart(soldCart, request.moveTo(words, offset), nowMs));
+            offset = request.getEndOffset();
         }
         return new ImportResult(nowMs, statuses);
     }
 
-    private CatalogStatus importCart(SoldCart soldCart, long nowMs) {
+    private CatalogStatus importCart(SoldCart soldCart, CartRequest request, long nowMs) {
         named.startCommand(nowMs);
-        named.addItemEvents(soldCart.items());
+        named.addEvents(request);
         if (named.getFirstUnknownId() != 0) {
             return CatalogStatus.EVENT_NOT_FOUND;
         }
@@ -166,7 +164,7 @@ final class CartExecutor {
                     : CatalogStatus.CART_EXISTS;
         }
         startCart(soldCart.cartId(), soldCart.owner(), CartState.SOLD, 0, nowMs);
-        Failure failure = createCart(soldCart.items(), "");
+        Failure failure = createCart(request, "");
         return failure == null ? CatalogStatus.OK : failure.status();
     }
 
@@ -184,18 +182,17 @@ final class CartExecutor {
         return isSame;
     }
 
-    private CartResult releaseCart() {
-        List<Item> freedItems = listActiveItems();
+    private void releaseCart() {
+
         limits.chargeCart(cart, -1);
         occupancy.reclaimCart(cart);
         cart.state = CartState.RELEASED;
         cart.deadlineMs = 0;
         saveChange();
         writer.removalQueue.addCart(cart);
-        return createResult(List.of(), freedItems);
     }
 
-    private CartResult purchaseCart() {
+    private void purchaseCart() {
         for (int index = 0; index < cart.itemCount; index++) {
             Event event = tables.accessEvent(cart.items[index]);
             event.getSeats().sellItem(cart.items[index]);
@@ -207,10 +204,9 @@ final class CartExecutor {
         cart.state = CartState.SOLD;
         cart.deadlineMs = 0;
         saveChange();
-        return createResult(listActiveItems(), List.of());
     }
 
-    private CartResult extendCart(long deadlineMs) {
+    private void extendCart(long deadlineMs) {
         if (deadlineMs > cart.deadlineMs) {
             cart.deadlineMs = deadlineMs;
             for (int index = 0; index < cart.itemCount; index++) {
@@ -220,12 +216,11 @@ final class CartExecutor {
             }
         }
         saveChange();
-        return createResult(listActiveItems(), List.of());
     }
 
     /** The cart keeps its items, so that a repeated refund finds it. */
-    private CartResult refundCart() {
-        List<Item> freedItems = listActiveItems();
+    private void refundCart() {
+
         for (int index = 0; index < cart.itemCount; index++) {
             long item = cart.items[index];
             Event event = tables.accessEvent(item);
@@ -236,18 +231,16 @@ final class CartExecutor {
         }
         cart.state = CartState.REFUNDED;
         saveChange();
-        return createResult(List.of(), freedItems);
     }
 
     /** The buyer's count stays, and no later command on the cart has the buyer's key to lower it. */
-    private CartResult transferCart(long newOwner) {
+    private void transferCart(long newOwner) {
         for (int index = 0; index < cart.itemCount; index++) {
             cart.items[index] &= ~PackedItem.CHARGED;
         }
         tables.reportOwnerAccess(newOwner);
         cart.owner = newOwner;
         saveChange();
-        return createResult(listActiveItems(), List.of());
     }
 
     private CartResult scanCart(Event event) {
@@ -259,7 +252,8 @@ final class CartExecutor {
             }
         }
         saveChange();
-        return createResult(scannedItems, List.of());
+        return new CartResult(
+                named.getTimeMs(), cart.state, cart.version, cart.deadlineMs, scannedItems, List.of(), List.of());
     }
 
     private CartResult readCart() {
@@ -276,14 +270,5 @@ final class CartExecutor {
     private void saveChange() {
         cart.raiseVersion();
         writer.saveCart(cart);
-    }
-
-    private List<Item> listActiveItems() {
-        return CartItems.listItems(tables.events, cart, 0, false);
-    }
-
-    private CartResult createResult(List<Item> items, List<Item> freedItems) {
-        return new CartResult(
-                named.getTimeMs(), cart.state, cart.version, cart.deadlineMs, items, freedItems, List.of());
     }
 }

@@ -149,17 +149,18 @@ final class CartIndex {
         }
     }
 
-    /** For a prefetch. */
-    long loadHeader(int hash) {
-        return segments[getSegmentIndex(hash)].length;
-    }
-
-    /** Needs the header. A probe often continues in the next line. */
-    void prefetchEntries(PrefetchList list, int hash) {
-        long[] segment = segments[getSegmentIndex(hash)];
-        int index = 1 + Segments.computeHome(hash, segment.length - 1);
-        list.addWord(segment, index);
-        list.addWord(segment, index + PrefetchList.LINE_WORDS / 2);
+    /** Loads the segments' headers, and then their entries. A probe often continues in the next line. */
+    long loadEntries(int[] hashes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += segments[getSegmentIndex(hashes[index])].length;
+        }
+        for (int index = 0; index < count; index++) {
+            long[] segment = segments[getSegmentIndex(hashes[index])];
+            int position = 1 + Segments.computeHome(hashes[index], segment.length - 1);
+            sum += segment[position] + Prefetching.loadWord(segment, position + Prefetching.LINE_WORDS / 2);
+        }
+        return sum;
     }
 
     void clearEntries() {

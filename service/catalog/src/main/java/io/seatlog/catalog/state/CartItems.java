@@ -2,6 +2,8 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.Item;
+import io.seatlog.catalog.ResultCodec;
+import io.seatlog.command.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,12 +26,6 @@ final class CartItems {
     }
 
     static List<Item> listItems(EventTable events, Cart cart, int startIndex, boolean includesScanned) {
-        if (cart.itemCount == 1 && startIndex == 0) {
-            Event event = events.peekItemEvent(cart.items[0]);
-            return isListed(cart, cart.items[0], event, includesScanned)
-                    ? List.of(event.unpackItem(cart.items[0]))
-                    : List.of();
-        }
         List<Item> items = new ArrayList<>(cart.itemCount - startIndex);
         for (int index = startIndex; index < cart.itemCount; index++) {
             long item = cart.items[index];
@@ -39,6 +35,26 @@ final class CartItems {
             }
         }
         return items;
+    }
+
+    /** Appends the result that lists the cart's active items, as {@link ResultCodec#writeResult} would. */
+    static void writeResult(ByteWriter output, EventTable events, Cart cart, long timeMs, boolean areItemsFreed) {
+        int activeCount = 0;
+        for (int index = 0; index < cart.itemCount; index++) {
+            activeCount += isActive(cart, cart.items[index], events.peekItemEvent(cart.items[index])) ? 1 : 0;
+        }
+        ResultCodec.startCartResult(
+                output, timeMs, cart.state, cart.version, cart.deadlineMs, areItemsFreed, activeCount);
+        for (int index = 0; index < cart.itemCount; index++) {
+            long item = cart.items[index];
+            Event event = events.peekItemEvent(item);
+            if (activeCount == cart.itemCount || isActive(cart, item, event)) {
+                EventLayout layout = event.getSeats().layout;
+                int section = layout.findSection(PackedItem.getOffset(item));
+                int firstSeat = layout.getSeatNumber(section, PackedItem.getOffset(item));
+                ResultCodec.writeItem(output, event.getId(), section, firstSeat, PackedItem.getCount(item));
+            }
+        }
     }
 
     private static boolean isListed(Cart cart, long item, Event event, boolean includesScanned) {

@@ -4,8 +4,6 @@ import static io.seatlog.catalog.state.Failures.blameCart;
 import static io.seatlog.catalog.state.Failures.blameEventState;
 
 import io.seatlog.catalog.CartState;
-import io.seatlog.catalog.CatalogCommand.CartCommand;
-import io.seatlog.catalog.CatalogCommand.Scan;
 import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CatalogResult.Failure;
 import io.seatlog.catalog.CatalogStatus;
@@ -29,20 +27,20 @@ final class CartPreconditions {
 
     /** Returns null after loading the command's cart into {@code cart}. */
     @Nullable
-    Failure loadCart(CartCommand command, Cart cart) {
-        CatalogOperation operation = command.getOperation();
-        CartFinder.Match match = finder.findCart(command.cartId(), named, cart);
+    Failure loadCart(CartRequest request, Cart cart) {
+        CatalogOperation operation = request.getOperation();
+        CartFinder.Match match = finder.findCart(request.getCartId(), named, cart);
         if (match != CartFinder.Match.ONE) {
             return match == CartFinder.Match.NONE
                     ? reportAbsence(operation)
                     : new Failure(CatalogStatus.EVENTS_MISMATCH);
         }
-        boolean hasOtherVersion = command.version() != 0 && command.version() != cart.version;
+        boolean hasOtherVersion = request.getCondition() != 0 && request.getCondition() != cart.version;
         // A repetition of these has the old owner or the old events, which say less than the version.
         if (hasOtherVersion && (operation == CatalogOperation.TRANSFER || operation == CatalogOperation.EXCHANGE)) {
             return blameCart(CatalogStatus.VERSION_MISMATCH, cart, null);
         }
-        if (command.owner() != cart.owner) {
+        if (request.getOwner() != cart.owner) {
             return new Failure(CatalogStatus.NOT_OWNER);
         }
         CartState state = cart.getState(named.getTimeMs());
@@ -60,13 +58,14 @@ final class CartPreconditions {
                         tables.events.getEventId(PackedItem.getEventSlot(cart.items[index])));
             }
         }
-        return command instanceof Scan scan
-                ? checkScan(named.getEvent(scan.event()), cart)
+        return operation == CatalogOperation.SCAN
+                ? checkScan(named.getEvent(request.getArgument()), cart)
                 : checkEvents(operation, cart);
     }
 
     private Failure reportAbsence(CatalogOperation operation) {
-        for (Event event : named.listEvents()) {
+        for (int index = 0; index < named.getCount(); index++) {
+            Event event = named.getEventAt(index);
             if (event.isArchived()) {
                 return blameEventState(CatalogStatus.EVENT_ARCHIVED, event, named.getTimeMs());
             }

@@ -1,6 +1,6 @@
 package io.seatlog.catalog.state;
 
-import static io.seatlog.catalog.state.PrefetchList.WINDOW_SIZE;
+import static io.seatlog.catalog.state.Prefetching.WINDOW_SIZE;
 
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.state.CartCells.FreeSlots;
@@ -13,7 +13,7 @@ final class CartRestorer {
     private final CartCells cells;
     private final CartIndex cartsById;
     private final EventTable events;
-    private final PrefetchList prefetchList = new PrefetchList();
+    private final Prefetching prefetching = new Prefetching();
     private final Cart[] carts = new Cart[WINDOW_SIZE];
     private final long[] firstEventIds = new long[WINDOW_SIZE];
     private final Cart storedCart = new Cart();
@@ -41,16 +41,18 @@ final class CartRestorer {
     }
 
     private void prefetchRecords(int count) {
+        long sum = 0;
+        int[] hashes = new int[count];
         for (int index = 0; index < count; index++) {
-            cartsById.prefetchEntries(prefetchList, CatalogKeys.hashId(carts[index].cartId));
-            events.prefetchSlot(prefetchList, firstEventIds[index]);
+            hashes[index] = CatalogKeys.hashId(carts[index].cartId);
+            sum += events.loadSlot(firstEventIds[index]);
         }
-        prefetchList.loadWords();
+        sum += cartsById.loadEntries(hashes, count);
+        int[] slots = new int[count];
         for (int index = 0; index < count; index++) {
-            long match = cartsById.findMatch(CatalogKeys.hashId(carts[index].cartId), 0);
-            cells.prefetchCell(prefetchList, CartIndex.getSlot(match));
+            slots[index] = CartIndex.getSlot(cartsById.findMatch(hashes[index], 0));
         }
-        prefetchList.loadWords();
+        prefetching.consumeSum(sum + cells.loadCells(slots, count));
     }
 
     private void applyRecord(Cart cart, long firstEventId) {

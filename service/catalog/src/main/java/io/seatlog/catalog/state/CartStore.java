@@ -102,17 +102,15 @@ final class CartStore {
         return state == CartState.RELEASED ? null : state == CartState.HELD ? heldByOwner : soldByOwner;
     }
 
-    /** Prefetches what {@link #removeCart} needs for the first {@code count} of {@code slots}. */
-    void prefetchRemovals(PrefetchList list, int[] slots, int count) {
+    /** Loads what {@link #removeCart} needs for the first {@code count} of {@code slots}. */
+    long loadRemovals(int[] slots, int count) {
+        long sum = cells.loadCells(slots, count);
+        int[] hashes = new int[count];
         for (int index = 0; index < count; index++) {
-            cells.prefetchCell(list, slots[index]);
+            hashes[index] = CatalogKeys.hashId(cells.loadCell(slots[index]));
+            sum += cells.loadExtension(slots[index]);
         }
-        list.loadWords();
-        for (int index = 0; index < count; index++) {
-            cartsById.prefetchEntries(list, CatalogKeys.hashId(cells.peekCartId(slots[index])));
-            cells.prefetchExtension(list, slots[index]);
-        }
-        list.loadWords();
+        return sum + cartsById.loadEntries(hashes, count);
     }
 
     void clearCarts() {

@@ -1,6 +1,6 @@
 package io.seatlog.catalog.state;
 
-import static io.seatlog.catalog.state.PrefetchList.WINDOW_SIZE;
+import static io.seatlog.catalog.state.Prefetching.WINDOW_SIZE;
 
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.command.ByteReader;
@@ -19,7 +19,7 @@ final class CartTable implements RecordTable {
     private final LongStack tombstones = new LongStack();
 
     private final BlockWriter blocks = new BlockWriter(Segments.SHARD_COUNT);
-    private final PrefetchList prefetchList = new PrefetchList();
+    private final Prefetching prefetching = new Prefetching();
     private final int[] pendingSlots = new int[WINDOW_SIZE];
     private int pendingCount;
     private final Cart cart = new Cart();
@@ -100,15 +100,12 @@ final class CartTable implements RecordTable {
         int count = pendingCount;
         pendingCount = 0;
         CartCells cells = store.cells;
+        long sum = cells.loadCells(pendingSlots, count);
         for (int index = 0; index < count; index++) {
-            cells.prefetchCell(prefetchList, pendingSlots[index]);
+            sum += events.loadEventId(PackedItem.getEventSlot(cells.loadFirstItem(pendingSlots[index])))
+                    + cells.loadExtension(pendingSlots[index]);
         }
-        prefetchList.loadWords();
-        for (int index = 0; index < count; index++) {
-            events.prefetchEventId(prefetchList, PackedItem.getEventSlot(cells.peekFirstItem(pendingSlots[index])));
-            cells.prefetchExtension(prefetchList, pendingSlots[index]);
-        }
-        prefetchList.loadWords();
+        prefetching.consumeSum(sum);
         for (int index = 0; index < count; index++) {
             if (cells.loadCart(pendingSlots[index], cart)) {
                 CartRecords.writeCart(startRecord(cart.cartId, sink), cart, events);

@@ -9,8 +9,8 @@ import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogResult.CartResult;
 import io.seatlog.catalog.CatalogView;
 import io.seatlog.catalog.ResultCodec;
-import io.seatlog.catalog.state.ScheduledCommands.LaneRange;
 import io.seatlog.command.BatchProcessor;
+import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.CorruptedStateException;
@@ -101,11 +101,12 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     }
 
     /** @param startMs the time from which a TTL counts; see {@link Command#getStartMillis} */
-    public synchronized CatalogResult executeCommand(CatalogCommand command, long timestampMs, long startMs) {
-        CatalogResult result = lanes.getFirst().executeCommand(command, timestampMs, startMs);
-        lanes.getFirst().writer.publishChanges();
-        changes.endStep();
-        return result;
+    public CatalogResult executeCommand(CatalogCommand command, long timestampMs, long startMs) {
+        ScheduledCommands schedule = createSchedule(1);
+        schedule.addCommand(command, new CatalogKeys().load(command), timestampMs, startMs);
+        schedule.endWindow();
+        executeSchedule(schedule);
+        return ResultCodec.readResult(schedule.readNextResult());
     }
 
     @Override
@@ -119,24 +120,15 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     }
 
     void executeSchedule(ScheduledCommands commands) {
-        commands.getWindows().forEach(ranges -> executeWindow(commands, ranges));
+        commands.getWindows().forEach(this::executeWindow);
     }
 
-    private synchronized void executeWindow(ScheduledCommands commands, List<LaneRange> ranges) {
-        for (int index = 0; index < ranges.size(); index++) {
-            lanes.get(index)
-                    .writer
-                    .reserveSlots(
-                            ranges.get(index).cellCount(), ranges.get(index).extensionCount());
+    private synchronized void executeWindow(LaneWork[] window) {
+        for (int index = 0; index < window.length; index++) {
+            lanes.get(index).writer.reserveSlots(window[index].cellCount, window[index].extensionCount);
         }
-        laneRunner.runLanes(
-                ranges.size(),
-                index -> lanes.get(index)
-                        .executeRange(
-                                commands,
-                                ranges.get(index).start(),
-                                ranges.get(index).end()));
-        for (int index = 0; index < ranges.size(); index++) {
+        laneRunner.runLanes(window.length, index -> lanes.get(index).executeWork(window[index]));
+        for (int index = 0; index < window.length; index++) {
             lanes.get(index).writer.publishChanges();
         }
         changes.endStep();
@@ -144,7 +136,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     /** Like {@link #prepareReplay} with one change, which it applies at once. */
     public void replayChange(CatalogCommand command, CatalogResult.Success result) {
-        checkReplay(command, executeCommand(command, result.timeMs(), inferStartMs(command, result)), result);
+        prepareReplay(List.of(command), List.of(result)).run();
     }
 
     /**
@@ -157,16 +149,26 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
             List<? extends CatalogCommand> commands, List<? extends CatalogResult.Success> results) {
         ScheduledCommands schedule = createSchedule(commands.size());
         var keys = new CatalogKeys();
+        var expected = new ByteWriter(LaneWork.TYPICAL_RESULT_BYTES * commands.size());
+        int[] expectedEnds = new int[commands.size() + 1];
         for (int position = 0; position < commands.size(); position++) {
             CatalogCommand command = commands.get(position);
             CatalogResult.Success result = results.get(position);
             schedule.addCommand(command, keys.load(command), result.timeMs(), inferStartMs(command, result));
+            ResultCodec.writeResult(expected, result);
+            expectedEnds[position + 1] = expected.getLength();
         }
         schedule.endWindow();
         return () -> {
             executeSchedule(schedule);
+            var expectedReader = new ByteReader();
             for (int position = 0; position < commands.size(); position++) {
-                checkReplay(commands.get(position), schedule.getResultAt(position), results.get(position));
+                ByteReader replayed = schedule.readNextResult();
+                if (!replayed.hasSameRemaining(expectedReader.reset(
+                        expected.getArray(), expectedEnds[position], expectedEnds[position + 1]))) {
+                    throw new IllegalStateException(commands.get(position) + " has the result "
+                            + ResultCodec.readResult(replayed) + "; expected " + results.get(position));
+                }
             }
         };
     }
@@ -175,12 +177,6 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         long ttlMs =
                 command instanceof Hold hold ? hold.ttlMs() : command instanceof Extend extend ? extend.ttlMs() : 0;
         return result instanceof CartResult cart ? cart.expiresAtMs() - ttlMs : 0;
-    }
-
-    private static void checkReplay(CatalogCommand command, CatalogResult replayed, CatalogResult expected) {
-        if (!replayed.equals(expected)) {
-            throw new IllegalStateException(command + " has the result " + replayed + "; expected " + expected);
-        }
     }
 
     /** Forgets which records have changed. A catalog that takes no checkpoints must call this regularly. */

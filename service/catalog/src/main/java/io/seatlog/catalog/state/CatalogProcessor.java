@@ -14,7 +14,7 @@ import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes and schedules a batch before the catalog executes it, and encodes the results afterwards. */
+/** Decodes and schedules a batch before the catalog executes it, and collects the results afterwards. */
 final class CatalogProcessor implements BatchProcessor {
     static final Failure INVALID = new Failure(CatalogStatus.INVALID);
 
@@ -72,11 +72,13 @@ final class CatalogProcessor implements BatchProcessor {
     @Override
     public void encodeResults(NewCommands commands) {
         ScheduledCommands schedule = Objects.requireNonNull(scheduled);
-        int validCount = 0;
+
         for (int position = 0; position < commands.getCount(); position++) {
-            ResultCodec.writeResult(
-                    commands.getResultWriter(),
-                    invalidPositions.get(position) ? INVALID : schedule.getResultAt(validCount++));
+            if (invalidPositions.get(position)) {
+                ResultCodec.writeResult(commands.getResultWriter(), INVALID);
+            } else {
+                schedule.readNextResult().copyRemainingTo(commands.getResultWriter());
+            }
             commands.endResult();
         }
         scheduled = null;

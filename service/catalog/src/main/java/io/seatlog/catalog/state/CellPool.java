@@ -11,7 +11,7 @@ import java.util.Arrays;
  * <p>The caller keeps the free slots. Threads with separate stacks of them may allocate and write cells concurrently.
  */
 final class CellPool {
-    static final int CELL_WORDS = PrefetchList.LINE_WORDS;
+    static final int CELL_WORDS = Prefetching.LINE_WORDS;
     static final int CELL_BYTES = CELL_WORDS * Long.BYTES;
 
     /** ZGC aligns a large array to 4 KiB, and its header takes two words. */
@@ -51,11 +51,11 @@ final class CellPool {
         return getPage(slot)[getOffset(slot) + word];
     }
 
-    /** Ignores slot 0, and one that is out of range. */
-    void prefetchCell(PrefetchList list, int slot) {
-        if (slot > 0 && slot < claimedCount) {
-            list.addWord(getPage(slot), getOffset(slot));
-        }
+    /** Like {@link #peekWord}, for any {@code slot}. Slot 0 has no cart, and loading it saves the caller an unpredictable branch. */
+    long loadWord(int slot, int word) {
+        long[][] currentPages = pages;
+        long[] page = currentPages[(slot >>> pageShift) & (currentPages.length - 1)];
+        return page == null ? 0 : page[getOffset(slot) + word];
     }
 
     /** Returns a cell whose links are 0. The caller must write its words and then call {@link #sealCell}. */

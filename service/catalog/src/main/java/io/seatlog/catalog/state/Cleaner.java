@@ -21,8 +21,8 @@ final class Cleaner {
     private final TicketLimits limits;
     private final List<RemovalQueue> queues;
     private final Cart cart = new Cart();
-    private final PrefetchList prefetchList = new PrefetchList();
-    private final int[] slots = new int[PrefetchList.WINDOW_SIZE];
+    private final Prefetching prefetching = new Prefetching();
+    private final int[] slots = new int[Prefetching.WINDOW_SIZE];
     private long lastWatermarkMs;
     private int sweptSlot;
     private int countPartition;
@@ -72,7 +72,7 @@ final class Cleaner {
                 + (MIN_STEP_CARTS + Math.min(MAX_STEP_CARTS, 100 * elapsedMs)) / queues.size();
         for (int count; removalAllowance > 0 && (count = queue.pollSlots(watermarkMs, slots)) > 0; ) {
             removalAllowance -= count;
-            tables.carts.store.prefetchRemovals(prefetchList, slots, count);
+            prefetching.consumeSum(tables.carts.store.loadRemovals(slots, count));
             for (int index = 0; index < count; index++) {
                 removeIfInvisible(slots[index], watermarkMs);
             }

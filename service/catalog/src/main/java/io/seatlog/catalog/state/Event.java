@@ -160,7 +160,6 @@ final class Event {
         EventLayout layout = getSeats().layout;
         int offset = PackedItem.getOffset(item);
         int section = layout.findSection(offset);
-        int firstSeat = layout.isGeneral(section) ? Item.NO_SEAT : offset - layout.getStart(section);
-        return new Item(id, section, firstSeat, PackedItem.getCount(item));
+        return new Item(id, section, layout.getSeatNumber(section, offset), PackedItem.getCount(item));
     }
 }

@@ -167,9 +167,10 @@ final class EventExecutor {
         Map<Integer, Integer> generalCounts = new HashMap<>();
         for (int index = 0; index < command.items().size(); index++) {
             Item item = command.items().get(index);
-            Failure failure = Allocator.checkPosition(seats.layout, item, index, true);
-            if (failure != null) {
-                return failure;
+            CatalogStatus status =
+                    Allocator.checkPosition(seats.layout, item.section(), item.firstSeat(), item.count(), true);
+            if (status != CatalogStatus.OK) {
+                return Failures.blameItem(status, item, index);
             }
             if (!canMoveSeats(seats, isBlock ? 0 : pool, item, generalCounts)) {
                 return Failures.blameItem(

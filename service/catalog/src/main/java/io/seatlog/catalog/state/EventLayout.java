@@ -1,5 +1,6 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.catalog.Item;
 import io.seatlog.catalog.Section;
 import io.seatlog.catalog.SectionKind;
 import java.util.List;
@@ -103,6 +104,11 @@ final class EventLayout {
             row += getRowStart(section, row + count / 2) <= offset ? count / 2 : 0;
         }
         return row;
+    }
+
+    /** See {@link Item#firstSeat}. */
+    int getSeatNumber(int section, int offset) {
+        return isGeneral(section) ? Item.NO_SEAT : offset - getStart(section);
     }
 
     int findSection(int offset) {

@@ -2,14 +2,9 @@ package io.seatlog.catalog.state;
 
 /** Prefetches events and the part of their seats that commands will use, one level of references at a time. */
 final class EventPrefetcher {
-    static final int CAPACITY = 2 * PrefetchList.WINDOW_SIZE;
-
-    static final int NO_HOLD = -1;
-
-    private static final int NO_SECTION = -1;
+    static final int CAPACITY = 2 * Prefetching.WINDOW_SIZE;
 
     private final EventTable table;
-    private final PrefetchList list;
     private final int[] eventSlots = new int[CAPACITY];
     private final int[] sections = new int[CAPACITY];
 
@@ -17,56 +12,66 @@ final class EventPrefetcher {
     private final int[] positions = new int[CAPACITY];
 
     private final boolean[] areSales = new boolean[CAPACITY];
-
-    /** The hash of the cart's ID, or {@link #NO_HOLD}. */
-    private final int[] holdHashes = new int[CAPACITY];
-
+    private final int[] cartHashes = new int[CAPACITY];
     private int count;
 
-    EventPrefetcher(EventTable table, PrefetchList list) {
+    /** The items outside {@link #busiestSlot}, whose seats are in the cache anyway. */
+    private final int[] coldIndexes = new int[CAPACITY];
+
+    private int coldCount;
+
+    // A majority vote over the items since the last load.
+    private int busiestSlot;
+    private int candidateSlot;
+    private int candidateLead;
+
+    EventPrefetcher(EventTable table) {
         this.table = table;
-        this.list = list;
     }
 
-    /** Adds the seats of a stored item. */
-    void addOffset(int eventSlot, int offset, boolean isSale, int holdHash) {
-        addItem(eventSlot, NO_SECTION, offset, isSale, holdHash);
-    }
-
-    /** Ignores an unknown {@code eventSlot}. At most {@link #CAPACITY} calls may precede {@link #prefetchEvents}. */
-    void addItem(int eventSlot, int section, int firstSeat, boolean isSale, int holdHash) {
+    /**
+     * Ignores an unknown {@code eventSlot}. At most {@link #CAPACITY} calls may precede {@link #loadEvents}.
+     *
+     * @param section {@link CartRequest#NO_SECTION} if {@code position} is the offset of a stored item
+     */
+    void addItem(int eventSlot, int section, int position, boolean isSale, int cartHash) {
+        if (!table.hasSlot(eventSlot)) {
+            return;
+        }
         eventSlots[count] = eventSlot;
         sections[count] = section;
-        positions[count] = firstSeat;
+        positions[count] = position;
         areSales[count] = isSale;
-        holdHashes[count] = holdHash;
-        count += table.hasSlot(eventSlot) ? 1 : 0;
+        cartHashes[count] = cartHash;
+        coldIndexes[coldCount] = count++;
+        coldCount += Math.min(1, eventSlot ^ busiestSlot);
+        candidateSlot = candidateLead == 0 ? eventSlot : candidateSlot;
+        candidateLead += 1 - 2 * Math.min(1, eventSlot ^ candidateSlot);
     }
 
-    /** Loads the events, and adds their seats to the list, which the caller must load. */
-    void prefetchEvents() {
+    /** Returns a sum of the loaded words, which the caller must store. */
+    long loadEvents() {
         long sum = 0;
-        for (int index = 0; index < count; index++) {
-            Event event = table.peekEvent(eventSlots[index]);
+        for (int index = 0; index < coldCount; index++) {
+            Event event = table.peekEvent(eventSlots[coldIndexes[index]]);
             sum += event.getSlot() + event.getVersion() + event.holds.length;
         }
-        for (int index = 0; index < count; index++) {
-            EventSeats seats = table.peekEvent(eventSlots[index]).seats;
+        for (int index = 0; index < coldCount; index++) {
+            EventSeats seats = table.peekEvent(eventSlots[coldIndexes[index]]).seats;
             sum += seats == null ? 0 : seats.loadHeaders();
         }
-        list.consumeSum(sum);
         for (int index = 0; index < count; index++) {
-            Event event = table.peekEvent(eventSlots[index]);
-            if (holdHashes[index] != NO_HOLD) {
-                HoldTable.prefetchEntry(list, event.holds, holdHashes[index]);
-            }
-            EventSeats seats = event.seats;
-            if (seats != null && sections[index] == NO_SECTION) {
-                seats.prefetchOffset(list, positions[index], areSales[index]);
-            } else if (seats != null) {
-                seats.prefetchItem(list, sections[index], positions[index], areSales[index]);
-            }
+            sum += HoldTable.loadEntry(table.peekEvent(eventSlots[index]).holds, cartHashes[index]);
         }
+        for (int index = 0; index < coldCount; index++) {
+            int item = coldIndexes[index];
+            EventSeats seats = table.peekEvent(eventSlots[item]).seats;
+            sum += seats == null ? 0 : seats.loadSeats(sections[item], positions[item], areSales[item]);
+        }
+        busiestSlot = candidateLead > count / 4 ? candidateSlot : 0;
+        candidateLead = 0;
+        coldCount = 0;
         count = 0;
+        return sum;
     }
 }

@@ -22,7 +22,7 @@ final class EventSeats {
     static final int MAX_SCANNED_SEATS = 2_048;
 
     private static final int SOLD_SHIFT = 24;
-    private static final int SEATS_PER_LINE = PrefetchList.LINE_WORDS / 2 * Long.SIZE;
+    private static final int SEATS_PER_LINE = Prefetching.LINE_WORDS / 2 * Long.SIZE;
     private static final int OBJECT_BYTES = 200;
 
     final EventLayout layout;
@@ -72,28 +72,17 @@ final class EventSeats {
         return (long) layout.getSectionCount() + counts.length + takenSeats.length;
     }
 
-    void prefetchOffset(PrefetchList list, int offset, boolean isSale) {
-        SeatBitmap.prefetchSeat(list, takenSeats, offset);
-        list.addWord(counts, counts.length - 1);
-        if (isSale) {
-            SeatBitmap.prefetchSeat(list, soldSeats, offset);
-        }
-    }
-
-    void prefetchItem(PrefetchList list, int section, int firstSeat, boolean isSale) {
-        if (section >= counts.length) {
-            return;
-        }
-        list.addWord(counts, section);
-        int start = layout.getStart(section);
-        if (firstSeat != Item.NO_SEAT) {
-            prefetchOffset(list, start + firstSeat, isSale);
-        } else if (layout.getCapacity(section) <= MAX_SCANNED_SEATS) {
-            int end = layout.getStart(section + 1);
-            for (int offset = start; offset < end; offset += SEATS_PER_LINE) {
-                SeatBitmap.prefetchSeat(list, takenSeats, offset);
-            }
-        }
+    /** See {@link EventPrefetcher#addItem}. For the best available seats, loads the section's first lines. */
+    long loadSeats(int section, int position, boolean isSale) {
+        int clampedSection = Math.clamp(section, 0, counts.length - 1);
+        int offset = layout.getStart(clampedSection) + Math.max(0, position);
+        int step = position == Item.NO_SEAT ? SEATS_PER_LINE : 0;
+        return counts[section == CartRequest.NO_SECTION ? counts.length - 1 : clampedSection]
+                + SeatBitmap.loadSeat(takenSeats, offset)
+                + SeatBitmap.loadSeat(takenSeats, offset + step)
+                + SeatBitmap.loadSeat(takenSeats, offset + 2 * step)
+                + SeatBitmap.loadSeat(takenSeats, offset + 3 * step)
+                + (isSale ? SeatBitmap.loadSeat(soldSeats, offset) : 0);
     }
 
     List<Channel> getChannels() {

@@ -178,12 +178,12 @@ final class EventTable implements RecordTable {
         }
     }
 
-    void prefetchSlot(PrefetchList list, long eventId) {
-        slots.prefetchEntry(list, eventId);
+    long loadSlot(long eventId) {
+        return slots.loadEntry(eventId);
     }
 
-    void prefetchEventId(PrefetchList list, int slot) {
-        list.addWord(eventIds, slot);
+    long loadEventId(int slot) {
+        return Prefetching.loadWord(eventIds, slot);
     }
 
     void markStatus(int slot) {

@@ -22,6 +22,10 @@ final class Failures {
         return new Failure(status, item.event(), itemIndex, 0, null, null);
     }
 
+    static Failure blameItem(CatalogStatus status, CartRequest request, int reference) {
+        return new Failure(status, request.getEventId(reference), reference - request.getItemStart(), 0, null, null);
+    }
+
     static Failure blameCart(CatalogStatus status, Cart cart, @Nullable CartState state) {
         return new Failure(status, 0, -1, cart.version, state, null);
     }

@@ -188,9 +188,11 @@ final class HoldTable {
     }
 
     /** A probe often continues in the next line. */
-    static void prefetchEntry(PrefetchList list, long[] table, int cartHash) {
-        int index = getTreeEnd(table) + 2 * (cartHash & (getCapacity(table) - 1));
-        list.addWord(table, index);
-        list.addWord(table, index + PrefetchList.LINE_WORDS / 2);
+    static long loadEntry(long[] table, int cartHash) {
+        int treeEnd = getTreeEnd(table);
+        int position = cartHash & (getCapacity(table) - 1);
+        return Prefetching.loadWord(table, treeEnd / 2 + (position >>> BLOCK_SHIFT))
+                + Prefetching.loadWord(table, treeEnd + 2 * position)
+                + Prefetching.loadWord(table, treeEnd + 2 * position + Prefetching.LINE_WORDS / 2);
     }
 }

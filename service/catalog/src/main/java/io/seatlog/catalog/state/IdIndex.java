@@ -19,9 +19,9 @@ final class IdIndex {
         return Parity.getLong(table, position) == id ? (int) Parity.getLong(table, position + 1) : 0;
     }
 
-    void prefetchEntry(PrefetchList list, long id) {
+    long loadEntry(long id) {
         long[] table = entries;
-        list.addWord(table, computeHome(table, id));
+        return table[computeHome(table, id)];
     }
 
     void addSlot(long id, int slot) {

@@ -1,6 +1,6 @@
 package io.seatlog.catalog.state;
 
-import static io.seatlog.catalog.state.PrefetchList.WINDOW_SIZE;
+import static io.seatlog.catalog.state.Prefetching.WINDOW_SIZE;
 
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogKeys;
@@ -24,7 +24,7 @@ final class IndexRebuilder {
     private final CartCells cells;
     private final int threadMask;
     private final int threadIndex;
-    private final PrefetchList prefetchList = new PrefetchList();
+    private final Prefetching prefetching = new Prefetching();
     private final int[] slots = new int[WINDOW_SIZE];
     private final Cart cart = new Cart();
 
@@ -89,7 +89,7 @@ final class IndexRebuilder {
     /** Returns the number of carts whose first item belongs to this thread. */
     private int restoreSoldSeats(Occupancy occupancy, byte[] threads) {
         int cartCount = 0;
-        var prefetcher = new EventPrefetcher(tables.events, prefetchList);
+        var prefetcher = new EventPrefetcher(tables.events);
         int lastSlot = cells.getLastSlot();
         for (int slot = 1; slot <= lastSlot; ) {
             int count = 0;
@@ -97,14 +97,13 @@ final class IndexRebuilder {
                 slots[count] = slot;
                 count += threads[slot] == threadIndex || threads[slot] == ALL_THREADS ? 1 : 0;
             }
-            prefetchCells(count);
+            prefetching.consumeSum(cells.loadCells(slots, count));
             for (int index = 0; index < count; index++) {
                 long item = cells.peekFirstItem(slots[index]);
-                prefetcher.addOffset(
-                        PackedItem.getEventSlot(item), PackedItem.getOffset(item), true, EventPrefetcher.NO_HOLD);
+                prefetcher.addItem(
+                        PackedItem.getEventSlot(item), CartRequest.NO_SECTION, PackedItem.getOffset(item), true, 0);
             }
-            prefetcher.prefetchEvents();
-            prefetchList.loadWords();
+            prefetching.consumeSum(prefetcher.loadEvents());
             for (int index = 0; index < count; index++) {
                 cells.loadCart(slots[index], cart);
                 for (int itemIndex = 0; itemIndex < cart.itemCount; itemIndex++) {
@@ -118,13 +117,6 @@ final class IndexRebuilder {
         return cartCount;
     }
 
-    private void prefetchCells(int count) {
-        for (int index = 0; index < count; index++) {
-            cells.prefetchCell(prefetchList, slots[index]);
-        }
-        prefetchList.loadWords();
-    }
-
     /** Returns the number of carts. */
     private int indexSoldCarts(byte[] threads) {
         int cartCount = 0;
@@ -136,15 +128,14 @@ final class IndexRebuilder {
                 slots[count] = slot;
                 count += threads[slot] == threadIndex ? 1 : 0;
             }
-            prefetchCells(count);
+            long sum = cells.loadCells(slots, count);
             for (int index = 0; index < count; index++) {
-                owners.prefetchBucket(prefetchList, hashOwner(slots[index]));
+                sum += owners.loadBucket(hashOwner(slots[index]));
             }
-            prefetchList.loadWords();
             for (int index = 0; index < count; index++) {
-                cells.prefetchCell(prefetchList, owners.getRoot(hashOwner(slots[index])));
+                sum += cells.loadCell(owners.getRoot(hashOwner(slots[index])));
             }
-            prefetchList.loadWords();
+            prefetching.consumeSum(sum);
             for (int index = 0; index < count; index++) {
                 cells.verifyState(slots[index]);
                 owners.addCart(cells.peekOwner(slots[index]), cells.peekCartId(slots[index]), slots[index]);

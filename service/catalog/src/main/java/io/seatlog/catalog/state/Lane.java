@@ -1,11 +1,11 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.CartCommand;
 import io.seatlog.catalog.CatalogCommand.EventCommand;
 import io.seatlog.catalog.CatalogCommand.ImportCarts;
 import io.seatlog.catalog.CatalogCommand.RetireLimitGroup;
-import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.ResultCodec;
+import io.seatlog.command.ByteWriter;
 
 /** Executes commands in turn, while other lanes execute those of other events and shards; see {@link LaneScheduler}. */
 final class Lane {
@@ -19,6 +19,7 @@ final class Lane {
     private final CartExecutor cartExecutor;
     private final EventExecutor eventExecutor;
     private final Prefetcher prefetcher;
+    private final CartRequest request = new CartRequest();
 
     /** @param onGroupRetired called when a limit group may have retired */
     Lane(CatalogTables tables, int laneIndex, Runnable onGroupRetired) {
@@ -32,34 +33,38 @@ final class Lane {
         prefetcher = new Prefetcher(tables, writer);
     }
 
-    /** Executes the commands at the scheduled indexes from {@code start} to {@code end}, exclusive. */
-    void executeRange(ScheduledCommands commands, int start, int end) {
-        for (int index = start; index < end; ) {
-            int prefetchedEnd = index;
-            for (int cartCount = 0; cartCount < PrefetchList.WINDOW_SIZE && prefetchedEnd < end; prefetchedEnd++) {
-                cartCount += prefetcher.addCommand(commands.getCommand(prefetchedEnd));
-            }
-            prefetcher.prefetchCommands();
-            for (; index < prefetchedEnd; index++) {
-                commands.setResult(
-                        index,
-                        executeCommand(
-                                commands.getCommand(index),
-                                commands.getTimestampMs(index),
-                                commands.getStartMs(index)));
+    void executeWork(LaneWork work) {
+        ByteWriter output = work.startResults();
+        for (int start = 0; start < work.getCount(); start += Prefetching.WINDOW_SIZE) {
+            int end = Math.min(work.getCount(), start + Prefetching.WINDOW_SIZE);
+            prefetcher.prefetchCommands(work, start, end, request);
+            for (int index = start; index < end; index++) {
+                executeCommand(work, index, output);
+                work.endResult(index);
             }
         }
+        tables.reportCommand(null);
     }
 
-    CatalogResult executeCommand(CatalogCommand command, long timestampMs, long startMs) {
-        tables.reportCommand(command);
-        CatalogResult result = switch (command) {
-            case CartCommand cartCommand -> cartExecutor.executeCommand(cartCommand, timestampMs, startMs);
-            case EventCommand eventCommand -> eventExecutor.executeCommand(eventCommand, timestampMs);
-            case ImportCarts importCarts -> cartExecutor.importCarts(importCarts, timestampMs);
-            case RetireLimitGroup retire -> eventExecutor.retireGroup(retire.limitGroup(), timestampMs);
-        };
-        tables.reportCommand(null);
-        return result;
+    private void executeCommand(LaneWork work, int index, ByteWriter output) {
+        if (tables.accessListeners != null) {
+            tables.reportCommand(work.getCommand(index));
+        }
+        long timestampMs = work.getTimestampMs(index);
+        if (work.isCartCommand(index)) {
+            request.moveTo(work.words, work.getRequestOffset(index));
+            String channel = request.hasChannel() ? CartRequest.getChannel((CartCommand) work.getCommand(index)) : "";
+            cartExecutor.executeRequest(request, channel, timestampMs, work.getStartMs(index), output);
+            return;
+        }
+        ResultCodec.writeResult(
+                output,
+                switch (work.getCommand(index)) {
+                    case EventCommand eventCommand -> eventExecutor.executeCommand(eventCommand, timestampMs);
+                    case ImportCarts importCarts ->
+                        cartExecutor.importCarts(importCarts, work.words, work.getRequestOffset(index), timestampMs);
+                    case RetireLimitGroup retire -> eventExecutor.retireGroup(retire.limitGroup(), timestampMs);
+                    case CartCommand command -> throw new IllegalStateException(command + " has no request");
+                });
     }
 }

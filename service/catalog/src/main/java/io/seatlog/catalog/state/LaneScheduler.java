@@ -85,10 +85,10 @@ final class LaneScheduler {
     }
 
     /**
-     * Writes the lane of each command to {@code lanes}, and starts an empty window. The largest component gets lane 0, and each other one the
+     * Writes the lane of each command to {@code lanes}, returns their count, and starts an empty window. The largest component gets lane 0, and each other one the
      * shortest lane.
      */
-    void assignLanes(int minLaneSize, byte[] lanes, int offset) {
+    int assignLanes(int minLaneSize, byte[] lanes, int offset) {
         int[] sizes = new int[commandCount];
         int largestRoot = 0;
         for (int index = 0; index < commandCount; index++) {
@@ -113,5 +113,6 @@ final class LaneScheduler {
         Arrays.fill(firstUses, 0);
         commandCount = 0;
         keyCount = 0;
+        return laneSizes.length;
     }
 }

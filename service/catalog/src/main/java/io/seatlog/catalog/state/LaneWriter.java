@@ -58,7 +58,11 @@ final class LaneWriter {
     }
 
     void addCounts(long owner, int groupSlot, int heldDifference, int boughtDifference) {
-        tables.counts.addCounts(owner, groupSlot, heldDifference, boughtDifference, changedCounts);
+        tables.counts.addCounts(owner, groupSlot, heldDifference, boughtDifference);
+        if (boughtDifference != 0) {
+            changedCounts.pushValue(groupSlot);
+            changedCounts.pushValue(owner);
+        }
     }
 
     /** Passes the marks and the unused slots to the tables. */
@@ -72,7 +76,9 @@ final class LaneWriter {
         while (!changedDefinitions.isEmpty()) {
             tables.events.markDefinition((int) changedDefinitions.popValue());
         }
-        tables.counts.takeChangedKeys(changedCounts);
+        while (!changedCounts.isEmpty()) {
+            tables.counts.markCount(changedCounts.popValue(), (int) changedCounts.popValue());
+        }
         ownSlots.moveSlots(tables.carts.store.freeSlots);
     }
 }

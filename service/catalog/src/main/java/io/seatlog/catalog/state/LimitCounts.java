@@ -12,13 +12,13 @@ import java.util.concurrent.atomic.LongAdder;
  * they outlive transfers and archiving; the held ones follow from the carts.
  *
  * <p>Each of the {@link Segments} starts with its size. An entry is two words with parity bits: the owner, and then the
- * group's slot, both counts and a change mark.
+ * group's slot and both counts.
  */
 final class LimitCounts implements RecordTable {
     private static final int COUNT_BITS = 19;
     private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
-    private static final long MARK = 1L << (2 * COUNT_BITS);
-    private static final int GROUP_SHIFT = 2 * COUNT_BITS + 1;
+
+    private static final int GROUP_SHIFT = 2 * COUNT_BITS;
     private static final int HEADER_WORDS = 2;
     private static final int MIN_CAPACITY = 4;
 
@@ -30,10 +30,11 @@ final class LimitCounts implements RecordTable {
     private long[][] segments;
     private int partitionCount;
 
-    /** The owner and the group's slot of each marked entry. */
+    /** The owner and the group's slot of each change of a bought count. A repetition only repeats the record. */
     private final LongStack changedKeys = new LongStack();
 
     private final BlockWriter blocks = new BlockWriter(Segments.SHARD_COUNT);
+    private final Prefetching prefetching = new Prefetching();
     private final LongAdder allocatedBytes = new LongAdder();
 
     LimitCounts(LimitGroups groups, TableSizes sizes) {
@@ -49,39 +50,42 @@ final class LimitCounts implements RecordTable {
 
     /** Returns the bought and the held seats, including expired holds that were not credited yet. */
     int getTotalCount(long owner, int groupSlot) {
-        long[] segment = segments[getSegmentIndex(owner)];
-        long value = Parity.getLong(segment, findPosition(segment, owner, groupSlot) + 1);
+        long value = findValue(owner, groupSlot);
         return getBoughtCount(value) + getHeldCount(value);
     }
 
-    /** @param ownerHash see {@link CatalogKeys#hashId} */
-    long loadHeader(int ownerHash) {
-        return segments[ownerHash & (segments.length - 1)].length;
+    private long findValue(long owner, int groupSlot) {
+        long[] segment = segments[getSegmentIndex(owner)];
+        return Parity.getLong(segment, findPosition(segment, owner, groupSlot) + 1);
     }
 
-    /** Needs the header. A probe often continues in the next line. */
-    void prefetchEntry(PrefetchList list, int ownerHash, int groupSlot) {
-        long[] segment = segments[ownerHash & (segments.length - 1)];
-        int position = computeHome(segment, ownerHash, groupSlot);
-        list.addWord(segment, position);
-        list.addWord(segment, position + PrefetchList.LINE_WORDS - 1);
+    /** Loads the segments' headers, and then their entries. A probe often continues in the next line. */
+    long loadEntries(int[] ownerHashes, int[] groupSlots, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += segments[ownerHashes[index] & (segments.length - 1)].length;
+        }
+        for (int index = 0; index < count; index++) {
+            long[] segment = segments[ownerHashes[index] & (segments.length - 1)];
+            int position = computeHome(segment, ownerHashes[index], groupSlots[index]);
+            sum += segment[position] + Prefetching.loadWord(segment, position + Prefetching.LINE_WORDS - 1);
+        }
+        return sum;
     }
 
-    /** @param markedKeys receives what the caller must pass to {@link #takeChangedKeys} */
-    void addCounts(long owner, int groupSlot, int heldDifference, int boughtDifference, LongStack markedKeys) {
-        if (!groups.isRetired(groupSlot)
-                && changeEntry(owner, groupSlot, heldDifference, boughtDifference, boughtDifference != 0)) {
-            markedKeys.pushValue(owner);
-            markedKeys.pushValue(groupSlot);
+    /** A change of the bought count needs {@link #markCount}. */
+    void addCounts(long owner, int groupSlot, int heldDifference, int boughtDifference) {
+        if (!groups.isRetired(groupSlot)) {
+            changeEntry(owner, groupSlot, heldDifference, boughtDifference);
         }
     }
 
-    void takeChangedKeys(LongStack markedKeys) {
-        markedKeys.moveValues(changedKeys, markedKeys.getSize());
+    void markCount(long owner, int groupSlot) {
+        changedKeys.pushValue(owner);
+        changedKeys.pushValue(groupSlot);
     }
 
-    /** Returns whether it has added a mark. */
-    private boolean changeEntry(long owner, int groupSlot, int heldDifference, int boughtDifference, boolean marks) {
+    private void changeEntry(long owner, int groupSlot, int heldDifference, int boughtDifference) {
         long[] segment = ensureCapacity(getSegmentIndex(owner));
         int position = findPosition(segment, owner, groupSlot);
         long value = Parity.getLong(segment, position + 1);
@@ -93,12 +97,11 @@ final class LimitCounts implements RecordTable {
         }
         Parity.addLong(segment, 0, value == 0 ? 1 : 0);
         Parity.setLong(segment, position, owner);
-        long mark = marks ? MARK : value & MARK;
-        setValue(segment, position, (long) groupSlot << GROUP_SHIFT | mark | heldCount << COUNT_BITS | boughtCount);
-        return marks && (value & MARK) == 0;
+
+        setValue(segment, position, (long) groupSlot << GROUP_SHIFT | heldCount << COUNT_BITS | boughtCount);
     }
 
-    /** Removes the entry if it has no count and no mark. */
+    /** Removes the entry if it has no count. */
     private void setValue(long[] segment, int position, long value) {
         if ((value & ((1L << GROUP_SHIFT) - 1)) != 0) {
             Parity.setLong(segment, position + 1, value);
@@ -245,49 +248,48 @@ final class LimitCounts implements RecordTable {
         for (int position = HEADER_WORDS; position < segment.length; position += 2) {
             long value = Parity.getLong(segment, position + 1);
             if (getBoughtCount(value) > 0 && !groups.isRetired(getGroupSlot(value))) {
-                writeRecord(sink, Parity.getLong(segment, position), value);
+                writeRecord(sink, Parity.getLong(segment, position), getGroupSlot(value), getBoughtCount(value));
             }
         }
     }
 
-    private void writeRecord(BlockSink sink, long owner, long value) {
+    private void writeRecord(BlockSink sink, long owner, int groupSlot, int boughtCount) {
         ByteWriter output = blocks.startRecord(Segments.getShard(CatalogKeys.hashId(owner)), sink);
         output.writeVarint(owner);
-        output.writeSignedVarint(groups.getId(getGroupSlot(value)));
-        output.writeVarint(getBoughtCount(value));
+        output.writeSignedVarint(groups.getId(groupSlot));
+        output.writeVarint(boughtCount);
     }
 
     @Override
     public boolean writeChanges(BlockSink sink) {
+        long[] owners = new long[Prefetching.WINDOW_SIZE];
+        int[] ownerHashes = new int[owners.length];
+        int[] groupSlots = new int[owners.length];
         while (!changedKeys.isEmpty() && !blocks.isFull()) {
-            int groupSlot = (int) changedKeys.popValue();
-            long owner = changedKeys.popValue();
-            long value = clearMark(owner, groupSlot);
-            if (value != 0) {
-                writeRecord(sink, owner, value);
+            int count = Math.min(owners.length, changedKeys.getSize() / 2);
+            for (int index = 0; index < count; index++) {
+                groupSlots[index] = (int) changedKeys.popValue();
+                owners[index] = changedKeys.popValue();
+                ownerHashes[index] = CatalogKeys.hashId(owners[index]);
+            }
+            prefetching.consumeSum(loadEntries(ownerHashes, groupSlots, count));
+            for (int index = 0; index < count; index++) {
+                if (!groups.isRetired(groupSlots[index])) {
+                    writeRecord(
+                            sink,
+                            owners[index],
+                            groupSlots[index],
+                            getBoughtCount(findValue(owners[index], groupSlots[index])));
+                }
             }
         }
         blocks.flushBlocks(sink);
         return changedKeys.isEmpty();
     }
 
-    /** Returns the entry's value, or 0 if it was dropped with its group. */
-    private long clearMark(long owner, int groupSlot) {
-        long[] segment = segments[getSegmentIndex(owner)];
-        int position = findPosition(segment, owner, groupSlot);
-        long value = Parity.getLong(segment, position + 1);
-        if (value != 0) {
-            setValue(segment, position, value & ~MARK);
-        }
-        return value;
-    }
-
     @Override
     public void discardChanges() {
-        while (!changedKeys.isEmpty()) {
-            int groupSlot = (int) changedKeys.popValue();
-            clearMark(changedKeys.popValue(), groupSlot);
-        }
+        changedKeys.clearValues();
     }
 
     @Override
@@ -306,7 +308,7 @@ final class LimitCounts implements RecordTable {
         while (block.getRemaining() > 0) {
             long owner = block.readVarint();
             int groupSlot = groups.getOrCreateSlot(block.readSignedVarint());
-            changeEntry(owner, groupSlot, 0, (int) block.readVarint() - getTotalCount(owner, groupSlot), false);
+            changeEntry(owner, groupSlot, 0, (int) block.readVarint() - getTotalCount(owner, groupSlot));
         }
     }
 }

@@ -79,8 +79,8 @@ final class LimitGroups implements RecordTable {
         changedSlots.pushValue(slot);
     }
 
-    void prefetchGroup(PrefetchList list, int slot) {
-        list.addWord(fields, slot * FIELD_COUNT + TICKET_LIMIT);
+    long loadGroup(int slot) {
+        return Prefetching.loadWord(fields, slot * FIELD_COUNT + TICKET_LIMIT);
     }
 
     private long getField(int slot, int field) {

@@ -1,60 +1,94 @@
 package io.seatlog.catalog.state;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/** A stack of non-negative numbers with parity bits, which shrinks as it empties. */
+/** A stack of non-negative numbers with parity bits. It grows and shrinks by pages, so no operation copies much. */
 final class LongStack {
     private static final int MIN_CAPACITY = 16;
+    private static final int PAGE_WORDS = 4096;
+    private static final long[] NO_PAGE = {};
 
-    private long[] words = new long[MIN_CAPACITY];
-    private int size;
+    /** The full pages below {@link #top}. */
+    private final List<long[]> pages = new ArrayList<>();
+
+    private long[] top = new long[MIN_CAPACITY];
+    private int topSize;
+
+    /** Saves an allocation each time that the size crosses the same page boundary. */
+    private long[] sparePage = NO_PAGE;
 
     boolean isEmpty() {
-        return size == 0;
+        return topSize == 0 && pages.isEmpty();
     }
 
     int getSize() {
-        return size;
+        return pages.size() * PAGE_WORDS + topSize;
     }
 
     long getAllocatedBytes() {
-        return (long) Long.BYTES * words.length;
+        return Long.BYTES * ((long) pages.size() * PAGE_WORDS + top.length + sparePage.length);
     }
 
     void pushValue(long value) {
-        if (size == words.length) {
-            words = Arrays.copyOf(words, 2 * size);
+        if (topSize == top.length) {
+            growTop();
         }
-        Parity.setLong(words, size++, value);
+        Parity.setLong(top, topSize++, value);
+    }
+
+    private void growTop() {
+        if (top.length < PAGE_WORDS) {
+            top = Arrays.copyOf(top, 2 * top.length);
+            return;
+        }
+        pages.add(top);
+        top = sparePage == NO_PAGE ? new long[PAGE_WORDS] : sparePage;
+        sparePage = NO_PAGE;
+        topSize = 0;
     }
 
     long popValue() {
-        if (words.length > 4096 * MIN_CAPACITY && size < words.length / 8) {
-            words = Arrays.copyOf(words, words.length / 4);
+        if (topSize == 0) {
+            dropTop();
         }
-        return Parity.getLong(words, --size);
+        return Parity.getLong(top, --topSize);
     }
 
-    /** Moves the top {@code count} values to {@code target}, in the same order. */
+    private void dropTop() {
+        sparePage = top;
+        top = pages.removeLast();
+        topSize = PAGE_WORDS;
+    }
+
+    /** Moves the top {@code count} values to {@code target}, in any order. */
     void moveValues(LongStack target, int count) {
-        if (count == 0) {
-            return;
+        while (count > 0) {
+            if (topSize == 0) {
+                dropTop();
+            }
+            if (target.topSize == target.top.length) {
+                target.growTop();
+            }
+            int length = Math.min(count, Math.min(topSize, target.top.length - target.topSize));
+            topSize -= length;
+            System.arraycopy(top, topSize, target.top, target.topSize, length);
+            target.topSize += length;
+            count -= length;
         }
-        if (target.words.length < target.size + count) {
-            target.words = Arrays.copyOf(target.words, Math.max(target.size + count, 2 * target.words.length));
-        }
-        size -= count;
-        System.arraycopy(words, size, target.words, target.size, count);
-        target.size += count;
     }
 
     /** Returns the value below {@code depth} others. */
     long peekValue(int depth) {
-        return Parity.getLong(words, size - 1 - depth);
+        int index = getSize() - 1 - depth;
+        return Parity.getLong(depth < topSize ? top : pages.get(index / PAGE_WORDS), index % PAGE_WORDS);
     }
 
     void clearValues() {
-        words = new long[MIN_CAPACITY];
-        size = 0;
+        pages.clear();
+        top = new long[MIN_CAPACITY];
+        sparePage = NO_PAGE;
+        topSize = 0;
     }
 }

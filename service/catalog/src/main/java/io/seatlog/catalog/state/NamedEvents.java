@@ -1,14 +1,16 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.Item;
-import java.util.ArrayList;
-import java.util.List;
+import io.seatlog.catalog.CatalogLimits;
 
 /** The events that the current command names, and its effective time: the latest of their times, its owner's and its timestamp. */
 final class NamedEvents {
     private final EventTable table;
     private final Occupancy occupancy;
-    private final List<Event> events = new ArrayList<>();
+
+    /** An import has the most. Slots need no work of the collector's write barrier. */
+    private final int[] slots = new int[CatalogLimits.MAX_IMPORT_ITEMS];
+
+    private int count;
 
     /** No other lane has the same. */
     private long namingNumber;
@@ -23,34 +25,35 @@ final class NamedEvents {
     }
 
     void startCommand(long timestampMs) {
-        events.clear();
+        count = 0;
         namingNumber += Lane.COUNT;
         timeMs = timestampMs;
         firstUnknownId = 0;
     }
 
-    void addEvent(long eventId) {
+    private void addEvent(long eventId) {
         Event event = table.findEvent(eventId);
         if (event == null) {
             firstUnknownId = firstUnknownId == 0 ? eventId : firstUnknownId;
         } else if (!containsEvent(event)) {
             event.namingNumber = namingNumber;
-            events.add(event);
+            slots[count++] = event.getSlot();
             timeMs = Math.max(timeMs, event.getTimeMs());
         }
     }
 
-    void addItemEvents(List<Item> items) {
-        for (int index = 0; index < items.size(); index++) {
-            addEvent(items.get(index).event());
-        }
+    void addEvents(CartRequest request) {
+        int reference = 0;
+        do {
+            addEvent(request.getEventId(reference));
+        } while (++reference < request.getReferenceCount());
     }
 
     /** Brings all events to the effective time, after raising that to {@code minTimeMs}. */
     void advanceTime(long minTimeMs) {
         timeMs = Math.max(timeMs, minTimeMs);
-        for (int index = 0; index < events.size(); index++) {
-            occupancy.advanceTime(events.get(index), timeMs);
+        for (int index = 0; index < count; index++) {
+            occupancy.advanceTime(getEventAt(index), timeMs);
         }
     }
 
@@ -67,12 +70,16 @@ final class NamedEvents {
         return event.namingNumber == namingNumber;
     }
 
-    List<Event> listEvents() {
-        return events;
+    int getCount() {
+        return count;
+    }
+
+    Event getEventAt(int index) {
+        return table.peekEvent(slots[index]);
     }
 
     Event getEvent(long eventId) {
-        Event event = events.size() == 1 ? events.getFirst() : table.findEvent(eventId);
+        Event event = count == 1 ? getEventAt(0) : table.findEvent(eventId);
         if (event == null || event.getId() != eventId || !containsEvent(event)) {
             throw new IllegalStateException("the command does not name event " + eventId);
         }

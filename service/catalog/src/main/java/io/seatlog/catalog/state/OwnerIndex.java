@@ -165,7 +165,7 @@ final class OwnerIndex {
         return true;
     }
 
-    void prefetchBucket(PrefetchList list, int ownerHash) {
-        list.addWord(pages[getPageIndex(ownerHash)], getWordIndex(ownerHash));
+    long loadBucket(int ownerHash) {
+        return Prefetching.loadWord(pages[getPageIndex(ownerHash)], getWordIndex(ownerHash));
     }
 }

@@ -1,40 +1,37 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CatalogCommand;
-import io.seatlog.catalog.CatalogCommand.Exchange;
-import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogCommand.ImportCarts;
 import io.seatlog.catalog.CatalogKeys;
-import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.CatalogOperation;
+import io.seatlog.command.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A sequence of commands, cut into windows whose lanes can execute concurrently, and their results. A position counts in the original
- * order. An index counts in the order of the windows and their lanes, so that two lanes write no common cache line.
- */
+/** A sequence of commands, cut into windows whose lanes can execute concurrently, and their results. */
 final class ScheduledCommands {
-    /** A lane's indexes, and bounds on the cells that its commands allocate. */
-    record LaneRange(int start, int end, int cellCount, int extensionCount) {}
+    private static final int TYPICAL_COMMAND_WORDS = 11;
 
     private final int minLaneSize;
     private final @Nullable LaneScheduler scheduler;
-    private final List<List<LaneRange>> windows = new ArrayList<>();
+    private final List<LaneWork[]> windows = new ArrayList<>();
+    private final LongList words;
+    private final ByteReader resultReader = new ByteReader();
 
-    // By position.
+    // By position in the sequence.
     private final CatalogCommand[] commands;
-    private final long[] timestampsMs;
-    private final long[] startsMs;
+    private final int[] offsets;
     private final byte[] lanes;
-    private final int[] indexes;
-
-    // By index.
-    private final int[] positions;
-    private final CatalogResult[] results;
 
     private int count;
     private int windowStart;
+
+    // The cursor of readNextResult.
+    private int readCount;
+    private int readWindowCount;
+    private int readWindowEnd;
+    private LaneWork[] readWindow = {};
 
     ScheduledCommands(int maxCount, int shardMask, int minLaneSize) {
         this.minLaneSize = minLaneSize;
@@ -42,13 +39,10 @@ final class ScheduledCommands {
                 ? null
                 : new LaneScheduler(
                         shardMask, Math.ceilDiv(maxCount, Math.ceilDiv(maxCount, LaneScheduler.MAX_WINDOW_SIZE)));
+        words = new LongList(TYPICAL_COMMAND_WORDS * maxCount);
         commands = new CatalogCommand[maxCount];
-        timestampsMs = new long[maxCount];
-        startsMs = new long[maxCount];
+        offsets = new int[maxCount];
         lanes = new byte[maxCount];
-        indexes = new int[maxCount];
-        positions = new int[maxCount];
-        results = new CatalogResult[maxCount];
     }
 
     /** @param keys those of {@code command} */
@@ -59,10 +53,10 @@ final class ScheduledCommands {
             endWindow();
         }
         commands[count] = command;
-        timestampsMs[count] = timestampMs;
-        startsMs[count++] = startMs;
+        offsets[count] = words.getSize();
+        LaneWork.writeCommand(words, command, count++, timestampMs, startMs);
         if (scheduler != null && isExclusive) {
-            sortWindow();
+            fillLanes(1);
         } else if (scheduler != null) {
             scheduler.addCommand(keys);
         }
@@ -71,61 +65,44 @@ final class ScheduledCommands {
     /** Must follow the last {@link #addCommand}. */
     void endWindow() {
         if (count > windowStart) {
-            if (scheduler != null) {
-                scheduler.assignLanes(minLaneSize, lanes, windowStart);
-            }
-            sortWindow();
+            fillLanes(scheduler == null ? 1 : scheduler.assignLanes(minLaneSize, lanes, windowStart));
         }
     }
 
-    private void sortWindow() {
-        int[] sizes = new int[Lane.COUNT];
-        int[] cellCounts = new int[Lane.COUNT];
-        int[] extensionCounts = new int[Lane.COUNT];
+    private void fillLanes(int laneCount) {
+        var window = new LaneWork[laneCount];
+        for (int lane = 0; lane < laneCount; lane++) {
+            window[lane] = new LaneWork(commands, words.getArray(), count - windowStart);
+        }
+        var request = new CartRequest();
         for (int position = windowStart; position < count; position++) {
-            int lane = lanes[position];
-            indexes[position] = sizes[lane]++;
-            if (commands[position] instanceof Hold hold) {
-                cellCounts[lane]++;
-                extensionCounts[lane] += CartCells.countExtensions(hold.items().size());
-            } else if (commands[position] instanceof Exchange exchange) {
-                extensionCounts[lane] +=
-                        CartCells.countExtensions(exchange.items().size() + 1);
+            LaneWork work = window[lanes[position]];
+            work.addCommand(offsets[position]);
+            if (work.isCartCommand(work.getCount() - 1)) {
+                request.moveTo(work.words, offsets[position] + LaneWork.PREFIX_WORDS);
+                int itemCount = request.getReferenceCount() - request.getItemStart();
+                int holdCount = request.getOperationOrdinal() == CatalogOperation.HOLD.ordinal() ? 1 : 0;
+                work.cellCount += holdCount;
+                // An exchange adds its items to a cart that may keep all of its own.
+                work.extensionCount += CartCells.countExtensions(itemCount + 1 - holdCount);
             }
         }
-        List<LaneRange> ranges = new ArrayList<>(Lane.COUNT);
-        for (int lane = 0, start = windowStart; start < count; start += sizes[lane++]) {
-            ranges.add(new LaneRange(start, start + sizes[lane], cellCounts[lane], extensionCounts[lane]));
-        }
-        for (int position = windowStart; position < count; position++) {
-            indexes[position] += ranges.get(lanes[position]).start;
-            positions[indexes[position]] = position;
-        }
-        windows.add(ranges);
+        windows.add(window);
         windowStart = count;
     }
 
-    List<List<LaneRange>> getWindows() {
+    List<LaneWork[]> getWindows() {
         return windows;
     }
 
-    CatalogCommand getCommand(int index) {
-        return commands[positions[index]];
-    }
-
-    long getTimestampMs(int index) {
-        return timestampsMs[positions[index]];
-    }
-
-    long getStartMs(int index) {
-        return startsMs[positions[index]];
-    }
-
-    void setResult(int index, CatalogResult result) {
-        results[index] = result;
-    }
-
-    CatalogResult getResultAt(int position) {
-        return results[indexes[position]];
+    /** Returns each command's result in turn, valid until the next call. */
+    ByteReader readNextResult() {
+        if (readCount == readWindowEnd) {
+            readWindow = windows.get(readWindowCount++);
+            for (LaneWork work : readWindow) {
+                readWindowEnd += work.getCount();
+            }
+        }
+        return readWindow[lanes[readCount++]].readNextResult(resultReader);
     }
 }

@@ -62,7 +62,7 @@ final class SeatBitmap {
         return true;
     }
 
-    static void prefetchSeat(PrefetchList list, long[] bitmap, int offset) {
-        list.addWord(bitmap, 2 * (offset >>> 6));
+    static long loadSeat(long[] bitmap, int offset) {
+        return Prefetching.loadWord(bitmap, 2 * (offset >>> 6));
     }
 }

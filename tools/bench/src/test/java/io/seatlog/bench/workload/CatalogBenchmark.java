@@ -19,11 +19,16 @@ import io.seatlog.server.heap.SoftHeapLimit;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the catalog alone under the platform workload: its heap, the time per command of each step, the cleanup and the checkpoints,
@@ -35,11 +40,11 @@ final class CatalogBenchmark {
     private static final long START_MILLIS = 1_800_000_000_000L;
     private static final int BATCH_COMMANDS = 500;
     private static final long CHECKPOINT_MICROS = 5_000_000;
+    private static final int PREPARED_BATCHES = 8;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final Catalog catalog;
     private final RecordChunks chunks;
-    private final BatchProcessor processor;
 
     /** Stands for the applier's helpers, so that commands and results cross between cores as they do in a replica. */
     private final ExecutorService helper = Executors.newSingleThreadExecutor(
@@ -49,9 +54,11 @@ final class CatalogBenchmark {
     private long cleanupNanos;
     private int nextPartition;
 
+    private record TimedBatch(Batch batch, long timestampMicros) {}
+
     private CatalogBenchmark(Catalog catalog) {
         this.catalog = catalog;
-        processor = catalog.createBatchProcessor();
+
         chunks = new RecordChunks(catalog.getRecordTables());
     }
 
@@ -101,11 +108,13 @@ final class CatalogBenchmark {
             List<SoldCart> carts = IntStream.range(0, platform.countSoldCarts(rank))
                     .mapToObj(index -> platform.createSoldCart(eventRank, index))
                     .toList();
+            List<TimedBatch> batches = new ArrayList<>();
             for (List<SoldCart> part : Lists.partition(carts, CatalogLimits.MAX_IMPORT_CARTS)) {
                 var builder = new BatchBuilder();
                 addCommand(builder, new ImportCarts(part), new CatalogKeys(), new ByteWriter(64));
-                executionNanos += executeBatch(new BatchReader().load(builder.build()), START_MILLIS * 1000);
+                batches.add(new TimedBatch(builder.build(), START_MILLIS * 1000));
             }
+            executionNanos += executeBatches(batches);
             if (rank % 1_000 == 0 || rank == platform.getEventCount() - 1) {
                 catalog.discardChanges();
             }
@@ -115,64 +124,78 @@ final class CatalogBenchmark {
 
     private void runLoad(PlatformWorkload workload) {
         Workload.Arrivals arrivals = workload.openArrivals(0);
-        var reader = new BatchReader();
-        helperNanos = 0;
-        cleanupNanos = 0;
-        long laneNanos = readLaneCpuNanos();
-        long executionNanos = 0;
-        long commandCount = 0;
-        long checkpointMicros = CHECKPOINT_MICROS;
-        for (Batch batch = takeBatchOnHelper(workload, arrivals);
-                batch.commandCount() > 0;
-                batch = takeBatchOnHelper(workload, arrivals)) {
-            executionNanos += executeBatch(reader.load(batch), START_MILLIS * 1000 + arrivals.getOffsetMicros());
-            commandCount += batch.commandCount();
-            if (arrivals.getOffsetMicros() >= checkpointMicros) {
-                long startNanos = System.nanoTime();
-                long byteCount = writeCheckpoint();
-                System.out.printf(
-                        "%3d s, ns per command: execution %d, cleanup %d, checkpoints %d (%d bytes); other threads: lanes %d, codecs %d%n",
-                        checkpointMicros / 1_000_000,
-                        executionNanos / commandCount,
-                        cleanupNanos / commandCount,
-                        (System.nanoTime() - startNanos) / commandCount,
-                        byteCount / commandCount,
-                        (readLaneCpuNanos() - laneNanos) / commandCount,
-                        helperNanos / commandCount);
-                laneNanos = readLaneCpuNanos();
-                helperNanos = 0;
-                cleanupNanos = 0;
-                executionNanos = 0;
-                commandCount = 0;
-                checkpointMicros += CHECKPOINT_MICROS;
+        for (long endMicros = CHECKPOINT_MICROS;
+                endMicros <= workload.getDurationMicros();
+                endMicros += CHECKPOINT_MICROS) {
+            List<TimedBatch> batches = new ArrayList<>();
+            long commandCount = 0;
+            while (arrivals.getOffsetMicros() < endMicros) {
+                Batch batch = takeBatch(workload, arrivals);
+                if (batch.commandCount() == 0) {
+                    break;
+                }
+                batches.add(new TimedBatch(batch, START_MILLIS * 1000 + arrivals.getOffsetMicros()));
+                commandCount += batch.commandCount();
             }
+            helperNanos = 0;
+            cleanupNanos = 0;
+            long laneNanos = readLaneCpuNanos();
+            long executionNanos = executeBatches(batches);
+            long startNanos = System.nanoTime();
+            long byteCount = writeCheckpoint();
+            System.out.printf(
+                    "%3d s, ns per command: execution %d, cleanup %d, checkpoints %d (%d bytes); other threads: lanes %d, codecs %d%n",
+                    endMicros / 1_000_000,
+                    executionNanos / commandCount,
+                    cleanupNanos / commandCount,
+                    (System.nanoTime() - startNanos) / commandCount,
+                    byteCount / commandCount,
+                    (readLaneCpuNanos() - laneNanos) / commandCount,
+                    helperNanos / commandCount);
         }
     }
 
-    /** Returns the duration of the execution. */
-    private long executeBatch(BatchReader reader, long timestampMicros) {
-        var commands = new NewCommands(reader);
-        int count = reader.getBatch().commandCount();
-        commands.selectCommands(IntStream.range(0, count).toArray(), count, timestampMicros);
-        runOnHelper(() -> processor.prepareCommands(commands));
-        long startNanos = System.nanoTime();
-        processor.executeCommands(commands);
-        long executedNanos = System.nanoTime();
-        catalog.onWatermarkAdvanced(timestampMicros);
-        cleanupNanos += System.nanoTime() - executedNanos;
-        runOnHelper(() -> processor.encodeResults(commands));
-        return executedNanos - startNanos;
+    /** Returns the duration of the execution. The helper works ahead, since a thread that sleeps loses its caches. */
+    private long executeBatches(List<TimedBatch> batches) {
+        List<BatchProcessor> processors = Stream.generate(catalog::createBatchProcessor)
+                .limit(PREPARED_BATCHES)
+                .toList();
+        List<NewCommands> slots = Stream.generate(() -> new NewCommands(new BatchReader()))
+                .limit(PREPARED_BATCHES)
+                .toList();
+        Queue<CompletableFuture<?>> steps = new ArrayDeque<>();
+        long executionNanos = 0;
+        for (int index = -PREPARED_BATCHES; index < batches.size(); index++) {
+            BatchProcessor processor = processors.get(Math.floorMod(index, PREPARED_BATCHES));
+            NewCommands commands = slots.get(Math.floorMod(index, PREPARED_BATCHES));
+            if (index >= 0) {
+                steps.remove().join();
+                long startNanos = System.nanoTime();
+                processor.executeCommands(commands);
+                long executedNanos = System.nanoTime();
+                catalog.onWatermarkAdvanced(commands.getTimestampMicros());
+                executionNanos += executedNanos - startNanos;
+                cleanupNanos += System.nanoTime() - executedNanos;
+            }
+            TimedBatch next = index + PREPARED_BATCHES < batches.size() ? batches.get(index + PREPARED_BATCHES) : null;
+            steps.add(CompletableFuture.runAsync(() -> replaceBatch(processor, commands, next), helper));
+        }
+        steps.forEach(CompletableFuture::join);
+        return executionNanos;
     }
 
-    private void runOnHelper(Runnable step) {
-        CompletableFuture.runAsync(
-                        () -> {
-                            long startNanos = System.nanoTime();
-                            step.run();
-                            helperNanos += System.nanoTime() - startNanos;
-                        },
-                        helper)
-                .join();
+    private void replaceBatch(BatchProcessor processor, NewCommands commands, @Nullable TimedBatch next) {
+        long startNanos = System.nanoTime();
+        if (commands.getCount() > 0) {
+            processor.encodeResults(commands);
+        }
+        if (next != null) {
+            int count = next.batch.commandCount();
+            commands.getReader().load(next.batch);
+            commands.selectCommands(IntStream.range(0, count).toArray(), count, next.timestampMicros);
+            processor.prepareCommands(commands);
+        }
+        helperNanos += System.nanoTime() - startNanos;
     }
 
     /** Writes the changes, and as many bytes of partitions, like a replica. Returns the size of both. */
@@ -199,11 +222,6 @@ final class CatalogBenchmark {
     private static void addCommand(BatchBuilder builder, CatalogCommand command, CatalogKeys keys, ByteWriter payload) {
         CommandCodec.writePayload(payload, command);
         builder.addCommand(0, 0, keys.load(command).getArray(), keys.getCount(), payload);
-    }
-
-    private Batch takeBatchOnHelper(PlatformWorkload workload, Workload.Arrivals arrivals) {
-        return CompletableFuture.supplyAsync(() -> takeBatch(workload, arrivals), helper)
-                .join();
     }
 
     private static Batch takeBatch(PlatformWorkload workload, Workload.Arrivals arrivals) {
