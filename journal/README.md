@@ -85,6 +85,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Recovering 50,000 instances in 2 s](recovery-storm.md)
 - [Relaying around cut links](relaying.md)
 - [Writing each request ID once](request-ids-once.md)
+- [Freeing a laggard's reserve without a snapshot](discarded-backlog.md)
 - [Keeping `requestTimeout` under a backlog](request-timeout.md)
 - [Comparing results between replicas](result-comparison.md)
 - [Reading the seat map without the executor](seat-map.md)

@@ -41,4 +41,4 @@ is about the idle time, and its share grows over 10 s. This follows from arithme
 counts towards the negotiated limit. Moving old buckets to disk would need no limit at all, but a flood of old request IDs would then stall the executor.
 
 **A laggard without a reserve.** It could drop the instances that more than f peers have truncated, and abstain from them as after a snapshot. But the executor's graph holds the proposals of each coordinator whose
-prefix has no gap, so the laggard would also have to give up its state, durably. See [the earlier review](faulty-minority.md#retries-used-up-the-reserve).
+prefix has no gap, so the laggard would also have to give up its state, durably. It [now does so](discarded-backlog.md), to free the reserve.

@@ -38,7 +38,7 @@ final class LogReplay {
         table = checkpoints.openSavedCheckpoint();
         CheckpointEvent.Saved saved = getSaved();
         this.seed = seed;
-        truncatedThrough = (saved == null ? 0 : saved.checkpoint().getWatermark()) - Proposal.STALENESS_BOUND_MICROS;
+        truncatedThrough = (saved == null ? 0 : saved.checkpoint().getLogWatermark()) - Proposal.STALENESS_BOUND_MICROS;
         availableBytes = maxStoreBytes;
         core = new ReplicaCore(
                 saved == null ? config : config.enterEpoch(saved.snapshot().epochState()), saved, seed);

@@ -115,13 +115,17 @@ public final class SavedState {
                 0);
         CheckpointEvent.Saved saved = replay.getSaved();
         long watermark = saved == null ? 0 : saved.checkpoint().getWatermark();
+        long discardedThrough = saved == null ? 0 : saved.checkpoint().discardedThrough();
         var recordsByEpoch = new TreeMap<Long, List<Message>>();
         WriteAheadLog.read(disk, config.identity(), bytes -> {
             replay.replayRecord(bytes);
             Envelope record = decoder.decode(bytes);
             List<Message> messages =
                     recordsByEpoch.computeIfAbsent(record.epoch().number(), _ -> new ArrayList<>());
-            record.messages().forEach(message -> messages.add(dropExecutedCommands(message, watermark)));
+            // The log can have lost the proposal of a discarded instance, but not yet its decision.
+            record.messages().stream()
+                    .filter(message -> !(message instanceof Message.Commit commit && commit.id().timestamp() <= discardedThrough))
+                    .forEach(message -> messages.add(dropExecutedCommands(message, watermark)));
         });
         replay.checkComplete();
         // The directory is closed before the execution.

@@ -43,7 +43,8 @@ final class Coverage {
             Metric.JOINED_COMMANDS_TOTAL,
             Metric.RECOVERED_INSTANCES_TOTAL,
             Metric.SNAPSHOTS_SAVED_TOTAL,
-            Metric.SNAPSHOTS_INSTALLED_TOTAL);
+            Metric.SNAPSHOTS_INSTALLED_TOTAL,
+ Metric.DISCARDED_BACKLOGS_TOTAL);
 
     private final Map<Enum<?>, Long> counts = new LinkedHashMap<>();
 

@@ -19,8 +19,9 @@ import java.util.List;
  * @param header a snapshot without parts
  * @param parts the applier's: its header, the parts of a state machine that is not incremental, and the deduplication table
  * @param results stand for the entries that the table lacks
+ * @param discardedThrough if not 0, the replica had dropped the instances up to here without executing them, and so may its log
  */
-public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts, ResultLog results) {
+public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts, ResultLog results, long discardedThrough) {
     /** No header of a {@link Snapshot} starts with this byte. */
     private static final int MANIFEST_TAG = 0;
 
@@ -32,7 +33,7 @@ public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts, 
 
     /** Creates a self-contained checkpoint. */
     public Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts) {
-        this(header, records, parts, ResultLog.EMPTY);
+        this(header, records, parts, ResultLog.EMPTY, 0);
     }
 
     /**
@@ -56,7 +57,16 @@ public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts, 
     }
 
     public Checkpoint withHeader(Snapshot newHeader) {
-        return new Checkpoint(newHeader, records, parts, results);
+        return new Checkpoint(newHeader, records, parts, results, discardedThrough);
+    }
+
+    public Checkpoint withDiscardedThrough(long timestamp) {
+        return new Checkpoint(header, records, parts, results, timestamp);
+    }
+
+    /** Returns the watermark that the log continues. */
+    public long getLogWatermark() {
+        return discardedThrough == 0 ? getWatermark() : Math.max(getWatermark(), discardedThrough + Proposal.STALENESS_BOUND_MICROS);
     }
 
     /** Whether a restore needs no log, as that of a peer or a backup. */
@@ -66,7 +76,7 @@ public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts, 
 
     /** Returns the timestamp through which the log can be truncated once this checkpoint is saved. */
     public long computeTruncationLimit() {
-        return Math.min(getWatermark() - Proposal.STALENESS_BOUND_MICROS, results.findOldestTimestamp() - 1);
+        return Math.min(getLogWatermark() - Proposal.STALENESS_BOUND_MICROS, results.findOldestTimestamp() - 1);
     }
 
     /** The deduplication table comes last, since it expires soonest. */
@@ -106,6 +116,9 @@ public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts, 
         records.encodeLog(output);
         Chunk.encodeChunks(parts, output);
         results.encodeLog(output);
+        if (discardedThrough > 0) {
+            output.writeVarint(discardedThrough);
+        }
         return output.toByteArray();
     }
 
@@ -116,6 +129,6 @@ public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts, 
         input.expectVarint("checkpoint manifest format version", FORMAT_VERSION);
         Snapshot header = Snapshot.decodeParts(List.of(input.readBytes(input.readCount())));
         return new Checkpoint(
-                header, RecordLog.decodeLog(input), Chunk.decodeChunks(input), ResultLog.decodeLog(input));
+                header, RecordLog.decodeLog(input), Chunk.decodeChunks(input), ResultLog.decodeLog(input), input.getRemaining() > 0 ? input.readVarint() : 0);
     }
 }

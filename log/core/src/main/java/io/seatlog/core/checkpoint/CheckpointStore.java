@@ -134,7 +134,7 @@ public final class CheckpointStore {
                 ResultLog results = cut.results() == null
                         ? ResultLog.EMPTY
                         : ResultLog.appendDelta(base, cut.results(), contents -> chunks.writeChunks(contents, pace));
-                var checkpoint = new Checkpoint(cut.snapshot(), assembleRecords(cut, base), written, results);
+                var checkpoint = new Checkpoint(cut.snapshot(), assembleRecords(cut, base), written, results, 0);
                 lastSealed =
                         new CheckpointEvent.Sealed(captureId, checkpoint, shareCheckpoint(checkpoint, cut.results()));
                 clearCapture();

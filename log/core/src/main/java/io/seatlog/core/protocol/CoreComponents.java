@@ -200,6 +200,7 @@ final class CoreComponents {
                 snapshotFetcher,
                 snapshotSender,
                 compaction,
+                backlogLimit,
                 checkpoints,
                 feed,
                 comparison,

@@ -16,6 +16,7 @@ final class CoreTimers {
 
     private final CoreComponents parts;
     private final TurnPacing pacing;
+    private final BacklogDiscarder discarder;
     private boolean hasWarmedUp;
     private long proposedAt;
     private long nextProposalAt;
@@ -26,6 +27,7 @@ final class CoreTimers {
     CoreTimers(CoreComponents parts) {
         this.parts = parts;
         pacing = new TurnPacing(parts.config, parts.detector);
+        discarder = new BacklogDiscarder(parts);
     }
 
     void continueFrom(CoreTimers previous) {
@@ -144,6 +146,7 @@ final class CoreTimers {
 
     private void catchUp() {
         parts.backlogLimit.recordProgress();
+        discarder.runChecks();
         parts.reserveRequest.runChecks();
         parts.catchUpMonitor.runChecks();
         // What seems to be missing may be among the deferred messages.

@@ -1,5 +1,6 @@
 package io.seatlog.core.protocol;
 
+import io.seatlog.core.protocol.catchup.BacklogLimit;
 import io.seatlog.command.Metric;
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
@@ -33,6 +34,7 @@ final class SnapshotInstaller {
     private final SnapshotFetcher snapshotFetcher;
     private final SnapshotSender snapshotSender;
     private final Compaction compaction;
+    private final BacklogLimit backlogLimit;
     private final CheckpointTracker tracker;
     private final ExecutorFeed feed;
     private final ResultComparison comparison;
@@ -61,6 +63,7 @@ final class SnapshotInstaller {
             SnapshotFetcher snapshotFetcher,
             SnapshotSender snapshotSender,
             Compaction compaction,
+            BacklogLimit backlogLimit,
             CheckpointTracker tracker,
             ExecutorFeed feed,
             ResultComparison comparison,
@@ -75,6 +78,7 @@ final class SnapshotInstaller {
         this.snapshotFetcher = snapshotFetcher;
         this.snapshotSender = snapshotSender;
         this.compaction = compaction;
+        this.backlogLimit = backlogLimit;
         this.tracker = tracker;
         this.feed = feed;
         this.comparison = comparison;
@@ -86,7 +90,7 @@ final class SnapshotInstaller {
     void loadCheckpoint(CheckpointEvent.@Nullable Saved saved) {
         loadedCheckpoint = saved;
         if (saved != null) {
-            store.adoptSnapshot(getLoadedWatermark());
+            store.adoptCheckpoint(getLoadedWatermark(), saved.checkpoint().discardedThrough());
             clock.setLastKnownMicros(getLoadedWatermark());
         }
     }
@@ -96,7 +100,7 @@ final class SnapshotInstaller {
     }
 
     boolean isLogComplete() {
-        return requiredWatermark <= getLoadedWatermark();
+        return requiredWatermark <= (loadedCheckpoint == null ? 0 : loadedCheckpoint.checkpoint().getLogWatermark());
     }
 
     void start() {
@@ -163,8 +167,11 @@ final class SnapshotInstaller {
 
     private void onSaved(CheckpointEvent.Saved saved) {
         long watermark = saved.checkpoint().getWatermark();
+        if (compaction.isDiscardUnsaved() && saved.checkpoint().discardedThrough() == store.getDiscardedThrough()) {
+            backlogLimit.resetRecordCount();
+        }
         compaction.onSaved();
-        requiredWatermark = watermark;
+        requiredWatermark = saved.checkpoint().getLogWatermark();
         store.logAnnouncements();
         rejoin.appendState();
         comparison.appendState();

@@ -2,6 +2,7 @@ package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
@@ -24,6 +25,8 @@ import org.opentest4j.AssertionFailedError;
 /** A full laggard votes on open commands from its reserve. */
 @Tag("slow")
 class LaggardReserveTest extends LaggardScenario {
+    private static final int OPEN_COMMAND_COUNT = 160;
+
     @Test
     void fullLaggardKeepsItsVotesAndCompletesQuorumOverSlowLink() {
         startLaggard(createSettings());
@@ -163,7 +166,6 @@ class LaggardReserveTest extends LaggardScenario {
 
     /** The open commands of each quorum loss take 38% of both parts of the reserve. */
     @Test
-    @ExpectedToFail(value = "Only a snapshot frees the reserve", withExceptions = AssertionFailedError.class)
     void fullLaggardVotesAfterOpenCommandsHaveFilledTheReserve() {
         startLaggard(createSettings());
         List<Attempt> attempts = new ArrayList<>();
@@ -184,6 +186,66 @@ class LaggardReserveTest extends LaggardScenario {
                         .filter(attempt -> attempt.outcome == Outcome.OUTCOME_UNKNOWN)
                         .count())
                 .isEqualTo(0);
+    }
+
+    @Test
+    void laggardRestartsWithoutItsDiscardedInstancesAndStillCompletesTheOnlyQuorum() {
+        discardBacklog();
+        assertThat(getReplica(R4).listRecords(Payload.class)).hasSizeLessThan((int) (MAX_STORE_BYTES / COMMAND_BYTES));
+        long watermark = getReplica(R4).getMetric(Metric.EXECUTED_WATERMARK_MICROS);
+
+        crashReplicas(R1, R2);
+        restartReplicas(R0, R4);
+        runUntilServing(R0);
+        Attempt attempt = submitRequest(R0, createRequest("after", KEY));
+        runFor(SECOND);
+
+        assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
+        assertThat(getReplica(R4).getMetric(Metric.EXECUTED_WATERMARK_MICROS)).isEqualTo(watermark);
+        cluster.clearDropRules();
+        runUntilServing(R4);
+        requireProgress(R0, R3, R4);
+    }
+
+    /** Without the checkpoint that records the gap, the log would conceal the votes that it has dropped. */
+    @Test
+    void logWithoutDiscardedInstancesIsIncompleteBesideAnEarlierCheckpoint() {
+        discardBacklog();
+        crashReplicas(R4);
+        getReplica(R4)
+                .saveWithoutCore(getReplica(R4).readSavedCheckpoint().checkpoint().withDiscardedThrough(0));
+
+        assertThatThrownBy(getReplica(R4)::startProcess).hasMessageContaining("the log continues the checkpoint");
+    }
+
+    /** Two lost disks could otherwise lose the commands. */
+    @Test
+    void laggardDiscardsNothingThatOnlyTwoPeersHaveExecuted() {
+        startLaggard(createSettings());
+        fillReserve();
+        runFor(30 * SECOND);
+
+        assertThat(getReplica(R4).getMetric(Metric.RETAINED_BYTES)).isGreaterThan(OPEN_COMMAND_COUNT * COMMAND_BYTES);
+        settleCluster();
+    }
+
+    private void discardBacklog() {
+        startLaggard(createSettings());
+        fillReserve();
+        cluster.clearDropRules();
+        cluster.addDropRule(packet -> packet.receiver() == R4 && isPack(packet));
+        runFor(6 * SECOND);
+        assertThat(getReplica(R4).getMetric(Metric.RETAINED_BYTES)).isLessThan(MAX_STORE_BYTES);
+    }
+
+    private void fillReserve() {
+        cluster.addDropRule(packet -> packet.receiver() == R4 && isPack(packet));
+        runLoad(8 * SECOND, _ -> false);
+        partitionReplicas(R2, R3);
+        for (int index = 0; index < OPEN_COMMAND_COUNT; index++) {
+            submitRequest(index % 2, new Request("open" + index, cluster.getTime(), COMMAND_BYTES, KEY));
+        }
+        runFor(5 * SECOND);
     }
 
     private Attempt submitUnresolved(Request request) {

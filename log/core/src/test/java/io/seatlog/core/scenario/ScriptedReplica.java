@@ -114,7 +114,7 @@ final class ScriptedReplica {
         var listener = new ExecutionListener() {};
         executor = new Executor(config, stateMachine, listener, core::onExecutorOutput);
         log.forEach(record -> core.replayRecord(record.envelope()));
-        assertThat(core.isLogComplete()).isTrue();
+        assertThat(core.isLogComplete()).as("the log continues the checkpoint").isTrue();
         core.checkMarker(marker);
         core.setConnectMicros(connectMicros);
         isRunning = true;

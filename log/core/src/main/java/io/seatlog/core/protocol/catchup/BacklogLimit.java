@@ -21,11 +21,12 @@ import io.seatlog.core.protocol.store.InstanceStore;
 /**
  * Bounds the instance store and the log of a replica that cannot execute because it lacks old instances.
  *
- * <p>It may forget nothing that it has voted on. Once it is full, it therefore ignores the peers that have truncated what it
+ * <p>It needs its instances to follow a snapshot. Once it is full, it therefore ignores the peers that have truncated what it
  * lacks, as if their messages were lost. That cannot deadlock, since the snapshot of any of them ends the condition. What
  * the other peers send is bounded by their own instance stores. See journal/bounded-memory.md.
  *
- * <p>A reserve above the limit is only for peers that have stopped admission and have sent a {@link ReserveRequest}.
+ * <p>A reserve above the limit is only for peers that have stopped admission and have sent a {@link ReserveRequest}. The laggard frees
+ * it by discarding instances.
  */
 public final class BacklogLimit {
     /** Small records fill the disk before the instance store, since each sync is padded to 4 KiB. This allows 4 times its size. */
@@ -33,6 +34,8 @@ public final class BacklogLimit {
 
     /** An interval in both {@link CoordinatorLog#decided} and {@link CoordinatorLog#known}. */
     private static final long INTERVAL_BYTES = 100;
+
+    private static final int USED_RESERVE_DIVISOR = 8;
 
     private final CoreConfig config;
     private final InstanceStore store;
@@ -48,6 +51,8 @@ public final class BacklogLimit {
 
     /** The log position when {@link #decidedWatermark} last advanced. */
     private long advancedPosition;
+    /** Whether a peer has requested the reserve since {@link #decidedWatermark} last advanced. */
+    private boolean hasReserveRequest;
 
     public BacklogLimit(
             CoreConfig config,
@@ -69,6 +74,7 @@ public final class BacklogLimit {
         if (store.getDecidedWatermark() > decidedWatermark) {
             decidedWatermark = store.getDecidedWatermark();
             advancedPosition = outbox.getPosition();
+            hasReserveRequest = false;
         }
         for (Peer peer : detector.getPeers()) {
             openThrough[peer.index] =
@@ -77,6 +83,7 @@ public final class BacklogLimit {
                                     openThrough[peer.index],
                                     peer.heartbeat.knownThrough().get(peer.index))
                             : Long.MAX_VALUE;
+            hasReserveRequest |= openThrough[peer.index] != Long.MAX_VALUE;
         }
     }
 
@@ -189,6 +196,17 @@ public final class BacklogLimit {
                 && !config.thresholds()
                         .isQuorum(
                                 (detector.getPeerMask(peer -> peer.isHeard(now)) & ~ignoredMask) | 1 << config.self());
+    }
+
+    /** A single message can exceed the limit too, but not by this much. */
+    public boolean isReserveInUse() {
+        long maxBytes = computeMaxBytes();
+        return hasReserveRequest && countBacklogBytes() - maxBytes > Math.min(maxBytes / 2, config.heap().reserveBytes() / USED_RESERVE_DIVISOR);
+    }
+
+    /** Call this when the log has been truncated although the decided watermark stands still. */
+    public void resetRecordCount() {
+        advancedPosition = outbox.getPosition();
     }
 
     private boolean isFull() {

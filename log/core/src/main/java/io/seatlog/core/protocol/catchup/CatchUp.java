@@ -230,13 +230,14 @@ public final class CatchUp {
             return;
         }
         int aheadMask = detector.getPeerMask(peer -> peer.isInContact(now)
+                && !peer.hasDiscardedInstances()
                 && (lacksDecisions
                         ? getDecided.applyAsLong(peer) > decidedThrough
                         : getKnown.applyAsLong(peer) > knownThrough));
         int usableMask = aheadMask & ~backlogLimit.getIgnoredMask();
         // Executing the history would build a table that does not fit, so this replica waits for a snapshot that does.
         int oversizedMask = tableLimit.isOwnTableOversized() ? aheadMask : snapshotFetcher.getOversizedMask();
-        int retainingMask =
+        int retainingMask = store.getDiscardedThrough() > 0 ? 0 :
                 usableMask & ~oversizedMask & detector.getPeerMask(peer -> peer.truncatedThrough <= decidedThrough);
         snapshotFetcher.replaceOverdueSource(aheadMask & ~retainingMask);
         abandonSlowPulls(cursor, retainingMask);

@@ -86,6 +86,11 @@ public final class CheckpointTracker {
         }
     }
 
+    /** The next capture depends on no log. */
+    void requireWholeTable() {
+        needsWholeTable = true;
+    }
+
     /** The state in memory is intact, so the next capture repairs the disk. */
     public void onChunkDamaged() {
         hasDamagedChunk = true;

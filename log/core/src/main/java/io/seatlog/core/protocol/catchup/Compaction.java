@@ -40,6 +40,7 @@ public final class Compaction {
     private boolean isCapturing;
     private boolean needsRepair;
     private long savedWatermark;
+    private long savedDiscardedThrough;
     private long capturedAt;
     private long capturedCommandCount;
     private long capturedPosition;
@@ -69,6 +70,7 @@ public final class Compaction {
      */
     public void start(long snapshotWatermark) {
         savedWatermark = snapshotWatermark;
+        savedDiscardedThrough = store.getDiscardedThrough();
         capturedAt = clock.getMonotonicMicros()
                 - config.snapshotIntervalMicros() * config.self() / (config.getReplicaCount() + 1);
     }
@@ -80,38 +82,51 @@ public final class Compaction {
         long commandCount = feed.getProgress().executedCommandCount();
         long elapsedMicros = Math.max(
                 now - capturedAt, (commandCount - capturedCommandCount) * 1000 / MAX_INTERVAL_COMMANDS_PER_MILLI);
+        boolean isUrgent = needsRepair || isDiscardUnsaved();
         if (isCapturing
                 || !savingCheckpoints.isEmpty()
-                || (elapsedMicros < config.snapshotIntervalMicros() && !needsRepair)) {
+                || (elapsedMicros < config.snapshotIntervalMicros() && !isUrgent)) {
             return;
         }
         // An idle interval also ends here. Otherwise the next command would make all replicas capture at once.
         capturedAt = now;
-        if (needsRepair
+        if (isUrgent
                 || commandCount > capturedCommandCount
                 || outbox.getPosition() - capturedPosition > IDLE_RECORD_COUNT) {
             isCapturing = true;
             capturedCommandCount = commandCount;
             capturedPosition = outbox.getPosition();
             needsRepair = false;
+            if (store.getDiscardedThrough() > 0) {
+                tracker.requireWholeTable();
+            }
             tracker.requestLocalCapture();
         }
+    }
+
+    /** Whether the log still has instances that the instance store has discarded. */
+    public boolean isDiscardUnsaved() {
+        return store.getDiscardedThrough() > savedDiscardedThrough;
     }
 
     public void onSealed(Checkpoint checkpoint) {
         if (isCapturing) {
             isCapturing = false;
-            saveCheckpoint(checkpoint, false);
+            // The request IDs of a result log are below the discarded instances, so the log would have to keep all.
+            if (store.getDiscardedThrough() == 0 || checkpoint.isSelfContained()) {
+                saveCheckpoint(checkpoint.withDiscardedThrough(store.getDiscardedThrough()), false);
+            }
         }
         pinCheckpoints();
     }
 
-    /** Returns false for a checkpoint older than the one on disk, since the log no longer reaches back to it. */
+    /** Returns false for a checkpoint that the log or the instance store no longer reaches back to. */
     public boolean saveCheckpoint(Checkpoint checkpoint, boolean isFromPeer) {
         if (checkpoint.getWatermark()
                 < (savingCheckpoints.isEmpty()
                         ? savedWatermark
-                        : savingCheckpoints.getLast().getWatermark())) {
+                        : savingCheckpoints.getLast().getWatermark())
+                || (store.getDiscardedThrough() > 0 && checkpoint.getLogWatermark() - Proposal.STALENESS_BOUND_MICROS < store.getDiscardedThrough())) {
             return false;
         }
         savingCheckpoints.add(checkpoint);
@@ -124,7 +139,8 @@ public final class Compaction {
     public void onSaved() {
         Checkpoint saved = savingCheckpoints.removeFirst();
         savedWatermark = saved.getWatermark();
-        outbox.appendRecord(new SnapshotSaved(savedWatermark), 0);
+        savedDiscardedThrough = saved.discardedThrough();
+        outbox.appendRecord(new SnapshotSaved(saved.getLogWatermark()), 0);
         outbox.truncateLog(saved.computeTruncationLimit());
     }
 

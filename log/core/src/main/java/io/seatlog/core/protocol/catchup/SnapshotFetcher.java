@@ -161,7 +161,7 @@ public final class SnapshotFetcher {
     }
 
     /** Returns the watermark of the snapshot that is arriving or being installed, or 0. */
-    long getWatermark() {
+    public long getWatermark() {
         return isActive() ? watermark : 0;
     }
 

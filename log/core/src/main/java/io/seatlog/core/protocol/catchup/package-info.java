@@ -8,8 +8,8 @@
  *
  * <p>A full laggard that ignores more than f peers takes no proposal from the others either. Otherwise it pulls only
  * those up to the staleness bound above its decided watermark. Unless the others are a quorum, it stops announcing
- * timestamps. The last third of its reserve is only for instances from before the request, and only a snapshot frees
- * the reserve.
+ * timestamps. The last third of its reserve is only for instances from before the request. It frees the reserve with a
+ * snapshot, or by discarding what enough peers have executed.
  */
 @NullMarked
 package io.seatlog.core.protocol.catchup;

@@ -75,7 +75,7 @@ public final class Learner {
                     .forEach(this::countRecovered);
         }
         store.commitNops(coordinator, intervals);
-        tally.removeThrough(store.getDecidedThrough(coordinator));
+        tally.removeThrough(Math.max(store.getDecidedThrough(coordinator), store.getDiscardedThrough()));
     }
 
     public void onCommit(InstanceId id, TimestampVector deps) {

@@ -161,6 +161,11 @@ public final class Peer {
                 .orElseThrow();
     }
 
+    /** Whether the peer has dropped instances without executing them. It can then serve neither pulls nor snapshots. */
+    public boolean hasDiscardedInstances() {
+        return heartbeat != null && heartbeat.truncatedThrough() > getDecidedWatermark();
+    }
+
     boolean isVoter() {
         return heartbeat != null && heartbeat.announcement() != null;
     }

@@ -116,7 +116,7 @@ public final class Recovery {
     public void startBallot(int coordinator, long through, boolean isUnanimous) {
         CoordinatorLog log = store.getLog(coordinator);
         List<Interval> gaps = log.listOpenIntervals(new Interval(0, Math.min(through, rejoin.getLimit())));
-        if (gaps.isEmpty() || !(isUnanimous || rejoin.isVoting())) {
+        if (gaps.isEmpty() || store.getDiscardedThrough() > 0 || !(isUnanimous || rejoin.isVoting())) {
             return;
         }
         Slot slot = slots.get(coordinator);
@@ -328,6 +328,7 @@ public final class Recovery {
                 detector.getRetransmissionTimeout() + ballot.getInstanceCount() * Timeouts.RECOVERY_PER_INSTANCE;
         ballot.resolveWaiting(wellWitnessed);
         if (ballot.isFinished()
+                || store.getDiscardedThrough() > 0
                 || isSuperseded(ballot)
                 || (ballot.getIncarnations() == null
                         && (ballot.getRequiredMask() & detector.getSuspectedMask()) != 0)) {

@@ -82,7 +82,7 @@ public final class RecoveryTrigger {
         long quorumThrough = Math.min(clock.getClusterMicros(), findQuorumDecidedThrough());
         for (int coordinator = 0; coordinator < decidedThrough.length; coordinator++) {
             long through = store.getDecidedThrough(coordinator);
-            if (through > decidedThrough[coordinator] || advancedAt[coordinator] == 0) {
+            if (through != decidedThrough[coordinator] || advancedAt[coordinator] == 0) {
                 decidedThrough[coordinator] = through;
                 advancedAt[coordinator] = now;
             }

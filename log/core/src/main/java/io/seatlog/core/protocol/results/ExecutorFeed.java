@@ -77,6 +77,13 @@ public final class ExecutorFeed {
         deferredDecisions.clear();
     }
 
+    /** After {@link InstanceStore#discardInstances}, the executor gets no instance until it restores a snapshot. */
+    public void abandonInstances() {
+        outbox.sendToExecutor(new ExecutorInput.DropInstances());
+        Arrays.fill(fedThrough, store.getDecidedWatermark());
+        deferredDecisions.clear();
+    }
+
     /** Starts the executor's next epoch, in which the state of {@code previous} continues if {@code hasState}. */
     public void startEpoch(ExecutorFeed previous, Seal seal, boolean hasState) {
         outbox.sendToExecutor(new ExecutorInput.StartEpoch(seal, hasState));

@@ -60,7 +60,7 @@ public final class ReplayExecutor {
         if (saved != null) {
             Snapshot snapshot = saved.snapshot();
             fedThrough = snapshot.watermark();
-            store.adoptSnapshot(snapshot.watermark());
+            store.adoptCheckpoint(snapshot.watermark(), saved.checkpoint().discardedThrough());
             feed.restoreSnapshot(snapshot);
         }
     }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** The durable consensus state. It changes only by log records, which apply in the same way when replayed. */
 public final class InstanceStore {
     private static final long INSTANCE_OVERHEAD_BYTES = 400;
-    private static final long UNUSED_LOGGING_STEP_MICROS = 1_000_000;
+    /** A restart can lower the decided watermark by this much. */
+    public static final long UNUSED_LOGGING_STEP_MICROS = 1_000_000;
 
     private final List<CoordinatorLog> logs = new ArrayList<>();
     private final Outbox outbox;
@@ -36,6 +37,9 @@ public final class InstanceStore {
     private final long epochStartMicros;
 
     private long truncatedThrough;
+    /** The end of the gap that {@link #discardInstances} has left and only a snapshot closes, or 0. */
+    private long discardedThrough;
+
     private long uncachedThrough;
     private long retainedBytes;
 
@@ -64,7 +68,7 @@ public final class InstanceStore {
     }
 
     public boolean isDecided(InstanceId id) {
-        return getLog(id.coordinator()).decided.contains(id.timestamp());
+        return id.timestamp() <= discardedThrough || getLog(id.coordinator()).decided.contains(id.timestamp());
     }
 
     public long getDecidedThrough(int coordinator) {
@@ -86,6 +90,11 @@ public final class InstanceStore {
 
     public long getTruncatedThrough() {
         return truncatedThrough;
+    }
+
+    /** Returns the argument of {@link #discardInstances}, or 0 once a snapshot has replaced those instances. */
+    public long getDiscardedThrough() {
+        return discardedThrough;
     }
 
     public long getRetainedBytes() {
@@ -114,7 +123,7 @@ public final class InstanceStore {
     }
 
     public void commitNops(int coordinator, List<Interval> intervals) {
-        if (!intervals.stream().allMatch(getLog(coordinator).decided::encloses)) {
+        if (!intervals.stream().map(this::omitDiscarded).filter(interval -> !interval.isEmpty()).allMatch(getLog(coordinator).decided::encloses)) {
             logNops(coordinator, intervals);
         }
     }
@@ -129,7 +138,8 @@ public final class InstanceStore {
      * Records a coordinator's announcement. Peers repeat it, so it is logged only in long steps: without these, the replay
      * would end at an idle coordinator's last proposal, which the peers may have truncated.
      */
-    public void markUnused(int coordinator, Interval interval) {
+    public void markUnused(int coordinator, Interval announced) {
+        Interval interval = omitDiscarded(announced);
         CoordinatorLog log = getLog(coordinator);
         if (interval.through() - Math.max(interval.after(), log.unusedLoggedThrough) >= UNUSED_LOGGING_STEP_MICROS) {
             log.unusedLoggedThrough = interval.through();
@@ -225,6 +235,36 @@ public final class InstanceStore {
         truncate(Math.max(watermark - Proposal.STALENESS_BOUND_MICROS, epochStartMicros));
     }
 
+    /** Continues from a saved checkpoint, with the {@link #getDiscardedThrough} of its time. */
+    public void adoptCheckpoint(long watermark, long savedDiscardedThrough) {
+        adoptSnapshot(watermark);
+        if (savedDiscardedThrough > truncatedThrough) {
+            discardInstances(savedDiscardedThrough);
+        }
+    }
+
+    /**
+     * Like {@link #adoptSnapshot} at the staleness bound above {@code through}, but without its state: the decided watermark stops
+     * until a real snapshot covers the gap. More than f peers must have executed and truncated through {@code through}.
+     */
+    public void discardInstances(long through) {
+        var gap = new Interval(getDecidedWatermark(), through);
+        checkState(!gap.isEmpty() && through > truncatedThrough, "the instances through %s are decided or dropped", through);
+        dropInstances(through);
+        discardedThrough = through;
+        for (CoordinatorLog log : logs) {
+            log.abstainedThrough = Math.max(log.abstainedThrough, through + Proposal.STALENESS_BOUND_MICROS);
+            log.decided.remove(gap);
+            log.known.remove(gap);
+            log.unlogged.remove(gap);
+            log.acceptedNopBallots.remove(gap);
+        }
+    }
+
+    private Interval omitDiscarded(Interval interval) {
+        return interval.intersect(discardedThrough, Long.MAX_VALUE);
+    }
+
     /** Frees the decoded and indexed keys up to {@code through}, which every undecided instance must cover. */
     public void dropCachedKeys(long through) {
         for (CoordinatorLog log : logs) {
@@ -238,10 +278,19 @@ public final class InstanceStore {
 
     /** Drops all state up to {@code through}, which must be the staleness bound or more below the executed watermark. */
     public void truncate(long through) {
-        if (through <= truncatedThrough) {
+        if (through < truncatedThrough || (through == truncatedThrough && discardedThrough == 0)) {
             return;
         }
 
+        dropInstances(through);
+        discardedThrough = 0;
+        for (CoordinatorLog log : logs) {
+            log.decided.add(new Interval(0, through));
+            log.known.add(new Interval(0, through));
+        }
+    }
+
+    private void dropInstances(long through) {
         dropCachedKeys(through);
         truncatedThrough = through;
         for (CoordinatorLog log : logs) {
@@ -249,8 +298,6 @@ public final class InstanceStore {
                 retainedBytes -= getByteCount(instance.proposal);
             }
             log.instances.removeEntries(0, through);
-            log.decided.add(new Interval(0, through));
-            log.known.add(new Interval(0, through));
         }
     }
 
@@ -308,7 +355,7 @@ public final class InstanceStore {
     }
 
     private void applyNop(CoordinatorLog log, Interval timestamps) {
-        Interval interval = timestamps.intersect(epochStartMicros, Long.MAX_VALUE);
+        Interval interval = omitDiscarded(timestamps).intersect(epochStartMicros, Long.MAX_VALUE);
         if (interval.isEmpty()) {
             return;
         }
