@@ -18,7 +18,8 @@ public enum Metric {
     SNAPSHOTS_SAVED_TOTAL("Snapshots written to disk"),
     SNAPSHOT_RECEIVED_BYTES_TOTAL("Bytes of snapshots received from peers"),
     SNAPSHOTS_INSTALLED_TOTAL("Snapshots received from a peer and installed"),
-    DISCARDED_BACKLOGS_TOTAL("Times that this replica, too far behind, dropped instances that enough peers have executed"),
+    DISCARDED_BACKLOGS_TOTAL(
+            "Times that this replica, too far behind, dropped instances that enough peers have executed"),
     PEER_DATAGRAM_BYTES_TOTAL("Bytes sent to peers over UDP, with repair datagrams and retransmissions"),
     IN_FLIGHT_COMMANDS("Commands admitted here and not yet answered"),
     ADMISSION_RATE_LIMIT("New commands per second that this replica would now propose at most"),

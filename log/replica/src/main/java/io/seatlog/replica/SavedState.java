@@ -124,7 +124,8 @@ public final class SavedState {
                     recordsByEpoch.computeIfAbsent(record.epoch().number(), _ -> new ArrayList<>());
             // The log can have lost the proposal of a discarded instance, but not yet its decision.
             record.messages().stream()
-                    .filter(message -> !(message instanceof Message.Commit commit && commit.id().timestamp() <= discardedThrough))
+                    .filter(message -> !(message instanceof Message.Commit commit
+                            && commit.id().timestamp() <= discardedThrough))
                     .forEach(message -> messages.add(dropExecutedCommands(message, watermark)));
         });
         replay.checkComplete();

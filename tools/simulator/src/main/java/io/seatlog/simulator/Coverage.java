@@ -44,7 +44,7 @@ final class Coverage {
             Metric.RECOVERED_INSTANCES_TOTAL,
             Metric.SNAPSHOTS_SAVED_TOTAL,
             Metric.SNAPSHOTS_INSTALLED_TOTAL,
- Metric.DISCARDED_BACKLOGS_TOTAL);
+            Metric.DISCARDED_BACKLOGS_TOTAL);
 
     private final Map<Enum<?>, Long> counts = new LinkedHashMap<>();
 

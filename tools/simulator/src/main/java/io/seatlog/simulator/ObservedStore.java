@@ -82,7 +82,12 @@ final class ObservedStore implements DurableStore {
         checkers.coverage.addCount(Coverage.Event.RESULT_LOG, checkpoint.isSelfContained() ? 0 : 1);
 
         var rewritten = new CheckpointTask.Save(
-                new Checkpoint(rewriteSnapshot(checkpoint.header()), records, checkpoint.parts(), checkpoint.results(), checkpoint.discardedThrough()),
+                new Checkpoint(
+                        rewriteSnapshot(checkpoint.header()),
+                        records,
+                        checkpoint.parts(),
+                        checkpoint.results(),
+                        checkpoint.discardedThrough()),
                 condition);
         return store.runCheckpointTask(rewritten, unthrottled) instanceof CheckpointEvent.Saved saved
                 ? new CheckpointEvent.Saved(

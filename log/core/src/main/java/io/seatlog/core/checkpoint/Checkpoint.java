@@ -21,7 +21,8 @@ import java.util.List;
  * @param results stand for the entries that the table lacks
  * @param discardedThrough if not 0, the replica had dropped the instances up to here without executing them, and so may its log
  */
-public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts, ResultLog results, long discardedThrough) {
+public record Checkpoint(
+        Snapshot header, RecordLog records, List<Chunk> parts, ResultLog results, long discardedThrough) {
     /** No header of a {@link Snapshot} starts with this byte. */
     private static final int MANIFEST_TAG = 0;
 
@@ -66,7 +67,9 @@ public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts, 
 
     /** Returns the watermark that the log continues. */
     public long getLogWatermark() {
-        return discardedThrough == 0 ? getWatermark() : Math.max(getWatermark(), discardedThrough + Proposal.STALENESS_BOUND_MICROS);
+        return discardedThrough == 0
+                ? getWatermark()
+                : Math.max(getWatermark(), discardedThrough + Proposal.STALENESS_BOUND_MICROS);
     }
 
     /** Whether a restore needs no log, as that of a peer or a backup. */
@@ -129,6 +132,10 @@ public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts, 
         input.expectVarint("checkpoint manifest format version", FORMAT_VERSION);
         Snapshot header = Snapshot.decodeParts(List.of(input.readBytes(input.readCount())));
         return new Checkpoint(
-                header, RecordLog.decodeLog(input), Chunk.decodeChunks(input), ResultLog.decodeLog(input), input.getRemaining() > 0 ? input.readVarint() : 0);
+                header,
+                RecordLog.decodeLog(input),
+                Chunk.decodeChunks(input),
+                ResultLog.decodeLog(input),
+                input.getRemaining() > 0 ? input.readVarint() : 0);
     }
 }

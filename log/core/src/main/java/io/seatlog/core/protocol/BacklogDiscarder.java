@@ -1,9 +1,9 @@
 package io.seatlog.core.protocol;
 
-import io.seatlog.core.protocol.store.InstanceStore;
 import io.seatlog.command.Metric;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.liveness.Peer;
+import io.seatlog.core.protocol.store.InstanceStore;
 
 /**
  * Frees a full laggard's reserve without a snapshot, by dropping the instances that more than f peers have executed and truncated.
@@ -11,7 +11,8 @@ import io.seatlog.core.protocol.liveness.Peer;
  */
 final class BacklogDiscarder {
     /** The only surviving peer must still reach a watermark that covers the gap, although its restart forgets announcements. */
-    private static final long RESTART_MARGIN_MICROS = Proposal.STALENESS_BOUND_MICROS + 2 * InstanceStore.UNUSED_LOGGING_STEP_MICROS;
+    private static final long RESTART_MARGIN_MICROS =
+            Proposal.STALENESS_BOUND_MICROS + 2 * InstanceStore.UNUSED_LOGGING_STEP_MICROS;
 
     private final CoreComponents parts;
 

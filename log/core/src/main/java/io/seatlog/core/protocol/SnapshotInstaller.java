@@ -1,12 +1,12 @@
 package io.seatlog.core.protocol;
 
-import io.seatlog.core.protocol.catchup.BacklogLimit;
 import io.seatlog.command.Metric;
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.CapturePlan;
 import io.seatlog.core.protocol.admission.Submissions;
+import io.seatlog.core.protocol.catchup.BacklogLimit;
 import io.seatlog.core.protocol.catchup.CheckpointTracker;
 import io.seatlog.core.protocol.catchup.Compaction;
 import io.seatlog.core.protocol.catchup.SnapshotFetcher;
@@ -100,7 +100,8 @@ final class SnapshotInstaller {
     }
 
     boolean isLogComplete() {
-        return requiredWatermark <= (loadedCheckpoint == null ? 0 : loadedCheckpoint.checkpoint().getLogWatermark());
+        return requiredWatermark
+                <= (loadedCheckpoint == null ? 0 : loadedCheckpoint.checkpoint().getLogWatermark());
     }
 
     void start() {

@@ -1,8 +1,8 @@
 package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
@@ -19,8 +19,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A full laggard votes on open commands from its reserve. */
 @Tag("slow")
@@ -213,7 +211,8 @@ class LaggardReserveTest extends LaggardScenario {
         discardBacklog();
         crashReplicas(R4);
         getReplica(R4)
-                .saveWithoutCore(getReplica(R4).readSavedCheckpoint().checkpoint().withDiscardedThrough(0));
+                .saveWithoutCore(
+                        getReplica(R4).readSavedCheckpoint().checkpoint().withDiscardedThrough(0));
 
         assertThatThrownBy(getReplica(R4)::startProcess).hasMessageContaining("the log continues the checkpoint");
     }

@@ -134,7 +134,7 @@ public final class Readiness {
             state = State.CATCHING_UP;
         } else if (load.getOwnDelayMicros() > Timeouts.MAX_QUEUE_DELAY + load.getSyncDelayMicros()
                 || getExecutionLagMicros() > Timeouts.REQUEST_DEADLINE + 4 * load.getSyncDelayMicros()) {
-            state = isClusterStalled() ? State.OVERLOADED : State.CATCHING_UP;
+            state = isClusterStalled() && !feed.isRestoring() ? State.OVERLOADED : State.CATCHING_UP;
         } else if (trigger.isOwnPrefixRecovering()) {
             state = State.OVERLOADED;
         } else {

@@ -201,7 +201,9 @@ public final class BacklogLimit {
     /** A single message can exceed the limit too, but not by this much. */
     public boolean isReserveInUse() {
         long maxBytes = computeMaxBytes();
-        return hasReserveRequest && countBacklogBytes() - maxBytes > Math.min(maxBytes / 2, config.heap().reserveBytes() / USED_RESERVE_DIVISOR);
+        return hasReserveRequest
+                && countBacklogBytes() - maxBytes
+                        > Math.min(maxBytes / 2, config.heap().reserveBytes() / USED_RESERVE_DIVISOR);
     }
 
     /** Call this when the log has been truncated although the decided watermark stands still. */

@@ -237,8 +237,9 @@ public final class CatchUp {
         int usableMask = aheadMask & ~backlogLimit.getIgnoredMask();
         // Executing the history would build a table that does not fit, so this replica waits for a snapshot that does.
         int oversizedMask = tableLimit.isOwnTableOversized() ? aheadMask : snapshotFetcher.getOversizedMask();
-        int retainingMask = store.getDiscardedThrough() > 0 ? 0 :
-                usableMask & ~oversizedMask & detector.getPeerMask(peer -> peer.truncatedThrough <= decidedThrough);
+        int retainingMask = store.getDiscardedThrough() > 0
+                ? 0
+                : usableMask & ~oversizedMask & detector.getPeerMask(peer -> peer.truncatedThrough <= decidedThrough);
         snapshotFetcher.replaceOverdueSource(aheadMask & ~retainingMask);
         abandonSlowPulls(cursor, retainingMask);
         if (!cursor.pulls.stream().allMatch(pull -> pull.isSlice)) {

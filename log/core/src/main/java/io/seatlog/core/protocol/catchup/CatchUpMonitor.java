@@ -13,6 +13,9 @@ public final class CatchUpMonitor {
     /** A start, the first connections and the slow start of a transfer take up to 8 s. See journal/catch-up.md. */
     private static final long OBSERVATION_MICROS = 15_000_000;
 
+    /** Each change of a notice is logged, so the remaining size is rounded up to a power of two. */
+    private static final long MIN_REPORTED_MIB = 64;
+
     private final CoreConfig config;
     private final InstanceStore store;
     private final FailureDetector detector;
@@ -81,8 +84,9 @@ public final class CatchUpMonitor {
             notices.add("This replica needs a snapshot, but peers with disputed results send none;"
                     + " see docs/operations.md#disputed-results.");
         } else if (isTooSlow && fetcher.isConverging()) {
-            notices.add("This replica is fetching a snapshot in several rounds; this one has "
-                    + (fetcher.countRemainingBytes() >> 20) + " MiB left.");
+            notices.add("This replica is fetching a snapshot in several rounds; this one has less than "
+                    + 2 * Long.highestOneBit(Math.max(MIN_REPORTED_MIB / 2, fetcher.countRemainingBytes() >> 20))
+                    + " MiB left.");
         } else if (isTooSlow) {
             notices.add("This replica's link is too slow to catch up: commands accumulate faster than it can fetch"
                     + " what it has missed. It needs more bandwidth from its peers, or a lower load.");

@@ -123,10 +123,12 @@ public final class Compaction {
     /** Returns false for a checkpoint that the log or the instance store no longer reaches back to. */
     public boolean saveCheckpoint(Checkpoint checkpoint, boolean isFromPeer) {
         if (checkpoint.getWatermark()
-                < (savingCheckpoints.isEmpty()
-                        ? savedWatermark
-                        : savingCheckpoints.getLast().getWatermark())
-                || (store.getDiscardedThrough() > 0 && checkpoint.getLogWatermark() - Proposal.STALENESS_BOUND_MICROS < store.getDiscardedThrough())) {
+                        < (savingCheckpoints.isEmpty()
+                                ? savedWatermark
+                                : savingCheckpoints.getLast().getWatermark())
+                || (store.getDiscardedThrough() > 0
+                        && checkpoint.getLogWatermark() - Proposal.STALENESS_BOUND_MICROS
+                                < store.getDiscardedThrough())) {
             return false;
         }
         savingCheckpoints.add(checkpoint);

@@ -26,6 +26,7 @@ public final class ExecutorFeed {
     private long highestPredecessorTimestamp;
     private boolean isPaused;
     private boolean hasRestoredSnapshot;
+    private long restoredWatermark;
     private Progress progress = new Progress(0, 0, 0, 0, 0, ResultSums.createEmpty(0));
 
     public ExecutorFeed(InstanceStore store, ClusterClock clock, Outbox outbox) {
@@ -48,6 +49,11 @@ public final class ExecutorFeed {
     /** Whether the executor's state comes from a snapshot, this replica's own or a peer's. */
     public boolean hasRestoredSnapshot() {
         return hasRestoredSnapshot;
+    }
+
+    /** Whether the executor has yet to report the state of the last snapshot. A large one takes many seconds. */
+    public boolean isRestoring() {
+        return progress.watermark() < restoredWatermark;
     }
 
     public void onProgress(Progress newProgress) {
@@ -105,6 +111,7 @@ public final class ExecutorFeed {
     /** The instance store must hold everything that it has learned above the snapshot's watermark. */
     public void restoreSnapshot(Snapshot snapshot) {
         hasRestoredSnapshot = true;
+        restoredWatermark = snapshot.watermark();
         outbox.sendToExecutor(new ExecutorInput.RestoreSnapshot(snapshot));
         // The instance store may already be dropping what was fed before, so all of that is fed again now.
         long highestFed = Arrays.stream(fedThrough).max().orElseThrow();

@@ -68,7 +68,8 @@ public final class InstanceStore {
     }
 
     public boolean isDecided(InstanceId id) {
-        return id.timestamp() <= discardedThrough || getLog(id.coordinator()).decided.contains(id.timestamp());
+        return id.timestamp() <= discardedThrough
+                || getLog(id.coordinator()).decided.contains(id.timestamp());
     }
 
     public long getDecidedThrough(int coordinator) {
@@ -123,7 +124,10 @@ public final class InstanceStore {
     }
 
     public void commitNops(int coordinator, List<Interval> intervals) {
-        if (!intervals.stream().map(this::omitDiscarded).filter(interval -> !interval.isEmpty()).allMatch(getLog(coordinator).decided::encloses)) {
+        if (!intervals.stream()
+                .map(this::omitDiscarded)
+                .filter(interval -> !interval.isEmpty())
+                .allMatch(getLog(coordinator).decided::encloses)) {
             logNops(coordinator, intervals);
         }
     }
@@ -249,7 +253,10 @@ public final class InstanceStore {
      */
     public void discardInstances(long through) {
         var gap = new Interval(getDecidedWatermark(), through);
-        checkState(!gap.isEmpty() && through > truncatedThrough, "the instances through %s are decided or dropped", through);
+        checkState(
+                !gap.isEmpty() && through > truncatedThrough,
+                "the instances through %s are decided or dropped",
+                through);
         dropInstances(through);
         discardedThrough = through;
         for (CoordinatorLog log : logs) {
