@@ -185,6 +185,11 @@ public final class BatchReader implements Command {
         return keys;
     }
 
+    /** Returns the offset of a command's keys in {@link #getAllKeys}; the command count gives the end. */
+    public int getKeyOffset(int index) {
+        return keyOffsets[index];
+    }
+
     public int getTotalKeyCount() {
         return keyOffsets[batch.commandCount()];
     }

@@ -47,6 +47,11 @@ public final class ChangeMarks {
         return (words[index >>> 6] >>> index & 1) != 0;
     }
 
+    /** Loads the word of a mark, and returns it so that the caller can keep the load alive. */
+    public long prefetchMark(int index) {
+        return words[index >>> 6];
+    }
+
     public boolean isEmpty() {
         return markCount == 0;
     }

@@ -1,8 +1,9 @@
 package io.seatlog.seats;
 
-import static io.seatlog.seats.Transition.FREE;
+import static io.seatlog.seats.SeatExecutor.NO_EXPIRY;
 import static io.seatlog.seats.Transition.SOLD_FLAG;
 
+import io.seatlog.command.BatchProcessor;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
@@ -29,10 +30,9 @@ public final class SeatInventory implements IncrementalStateMachine {
     /** The name of the seat count in {@link Epoch#capacity}. */
     public static final String CAPACITY_KEY = "seat_count";
 
-    private static final long NO_EXPIRY = 0;
-
     private final SeatPages pages;
     private final SeatTable table;
+    private final SeatExecutor executor;
     private final List<RecordTable> tables;
     private final SeatPayload payload = new SeatPayload();
     private volatile Consumer<CorruptedStateException> corruptionHandler = _ -> {};
@@ -42,9 +42,6 @@ public final class SeatInventory implements IncrementalStateMachine {
     /** {@link #seatCount}, for other threads. */
     private volatile int sharedSeatCount;
 
-    @SuppressWarnings("UnusedVariable") // Java has no prefetch instruction; this store keeps the loads alive.
-    private long prefetchSink;
-
     public SeatInventory(int seatCount) {
         if (seatCount <= 0) {
             throw new IllegalArgumentException("seatCount must be positive, but is " + seatCount);
@@ -53,6 +50,7 @@ public final class SeatInventory implements IncrementalStateMachine {
         pages = new SeatPages(seatCount);
         sharedSeatCount = seatCount;
         table = new SeatTable(pages, seatCount);
+        executor = new SeatExecutor(pages, this::getSeatCount);
         tables = List.of(table);
     }
 
@@ -96,7 +94,7 @@ public final class SeatInventory implements IncrementalStateMachine {
     public StoredSeat getStoredSeat(int seat) {
         pages.verifySeat(Objects.checkIndex(seat, seatCount));
         long ownership = pages.getOwnership(seat);
-        return new StoredSeat(getState(ownership), ownership & ~SOLD_FLAG, pages.getExpiry(seat));
+        return new StoredSeat(Transition.getState(ownership), ownership & ~SOLD_FLAG, pages.getExpiry(seat));
     }
 
     /**
@@ -135,92 +133,12 @@ public final class SeatInventory implements IncrementalStateMachine {
 
     @Override
     public void execute(Command command, long timestampMicros, ByteWriter result) {
-        int keyCount = command.getKeyCount();
-        if (!payload.decode(command.readPayload()) || keyCount == 0 || keyCount > payload.getMaxSeatCount()) {
-            SeatResult.writeStatus(result, SeatStatus.INVALID, 0);
-            return;
-        }
-        Transition transition = Transition.getTransition(payload.getOperation());
-        long owner = payload.getOwner();
-        long expectedOwnership = transition.getExpectedOwnership(owner);
-        long nowMillis = Math.max(0, timestampMicros / 1000);
-        // One pass finds the usual case, in which every seat is as expected and no hold has expired.
-        long irregularities = 0;
-        for (int index = 0; index < keyCount; index++) {
-            long key = command.getKey(index);
-            if (!isSeat(key)) {
-                SeatResult.writeStatus(result, SeatStatus.INVALID, 0);
-                return;
-            }
-            pages.verifySeat((int) key);
-            irregularities |=
-                    (pages.getOwnership((int) key) ^ expectedOwnership) | getExpiredFlag((int) key, nowMillis);
-        }
-        int failedSeat = irregularities == 0 ? -1 : clearExpiredAndFindMismatch(command, expectedOwnership, nowMillis);
-        if (transition == Transition.READ) {
-            readSeat((int) command.getKey(0), result);
-        } else if (failedSeat >= 0) {
-            reportFailure(command, transition, failedSeat, result);
-        } else {
-            writeSeats(command, transition, nowMillis, result);
-        }
+        executor.executeCommand(command, timestampMicros, result);
     }
 
-    private boolean isSeat(long key) {
-        return key >= 0 && key < seatCount;
-    }
-
-    /** Returns 1 if the seat has an expired hold, and otherwise 0, without a branch. */
-    private long getExpiredFlag(int seat, long nowMillis) {
-        // The sign bit is set if 0 < expiry <= nowMillis.
-        long expiry = pages.getExpiry(seat);
-        return (-expiry & ~(nowMillis - expiry)) >>> 63;
-    }
-
-    private int clearExpiredAndFindMismatch(Command command, long expectedOwnership, long nowMillis) {
-        for (int index = 0; index < command.getKeyCount(); index++) {
-            int seat = (int) command.getKey(index);
-            if (getExpiredFlag(seat, nowMillis) != 0) {
-                pages.setSeat(seat, FREE, NO_EXPIRY);
-            }
-        }
-        return findMismatchedSeat(command, expectedOwnership);
-    }
-
-    /** Returns the first seat whose ownership is not {@code expectedOwnership}, or -1. */
-    private int findMismatchedSeat(Command command, long expectedOwnership) {
-        for (int index = 0; index < command.getKeyCount(); index++) {
-            int seat = (int) command.getKey(index);
-            if (pages.getOwnership(seat) != expectedOwnership) {
-                return seat;
-            }
-        }
-        return -1;
-    }
-
-    private void reportFailure(Command command, Transition transition, int failedSeat, ByteWriter result) {
-        if (transition == Transition.PURCHASE && findMismatchedSeat(command, payload.getOwner() | SOLD_FLAG) < 0) {
-            SeatResult.writeStatus(result, SeatStatus.ALREADY_PURCHASED, 0);
-        } else {
-            SeatResult.writeStatus(result, transition.failureStatus, failedSeat);
-        }
-    }
-
-    private void writeSeats(Command command, Transition transition, long nowMillis, ByteWriter result) {
-        long ownership = transition.getNewOwnership(payload.getOwner());
-        long startMillis = command.getStartMillis(nowMillis);
-        // Without a TTL, this is NO_EXPIRY.
-        long requestedExpiry = Long.signum(payload.getTtlMillis()) * (startMillis + payload.getTtlMillis());
-        long earliestExpiry = Long.MAX_VALUE;
-        for (int index = 0; index < command.getKeyCount(); index++) {
-            int seat = (int) command.getKey(index);
-            long expiry = transition == Transition.EXTEND
-                    ? Math.max(pages.getExpiry(seat), requestedExpiry)
-                    : requestedExpiry;
-            pages.setSeat(seat, ownership, expiry);
-            earliestExpiry = Math.min(earliestExpiry, expiry);
-        }
-        SeatResult.writeStatus(result, SeatStatus.OK, earliestExpiry);
+    @Override
+    public BatchProcessor createBatchProcessor() {
+        return new SeatExecutor(pages, this::getSeatCount);
     }
 
     /** Applies a command that has succeeded on a replica with {@code result}, whatever the state of its seats. */
@@ -228,7 +146,7 @@ public final class SeatInventory implements IncrementalStateMachine {
         if (!payload.decode(command.readPayload())) {
             throw new IllegalArgumentException("the payload of a replayed command is malformed");
         }
-        Transition transition = Transition.getTransition(payload.getOperation());
+        Transition transition = Transition.getTransition(payload.getOperationOrdinal());
         long ownership = transition.getNewOwnership(payload.getOwner());
         // Of an extension, this is the earliest expiry: the requested one, unless every seat has a later one.
         long expiry = new SeatResult().decode(result).getExpiresAtMillis();
@@ -241,29 +159,6 @@ public final class SeatInventory implements IncrementalStateMachine {
                     ownership,
                     transition == Transition.EXTEND ? Math.max(pages.getExpiry(seat), expiry) : expiry);
         }
-    }
-
-    private void readSeat(int seat, ByteWriter result) {
-        long ownership = pages.getOwnership(seat);
-        SeatResult.writeSeat(result, getState(ownership), ownership & ~SOLD_FLAG, pages.getExpiry(seat));
-    }
-
-    private static SeatState getState(long ownership) {
-        if (ownership == FREE) {
-            return SeatState.FREE;
-        }
-        return (ownership & SOLD_FLAG) == 0 ? SeatState.HELD : SeatState.SOLD;
-    }
-
-    @Override
-    public void prefetchKeys(long[] keys, int keyCount) {
-        long sum = 0;
-        for (int index = 0; index < keyCount; index++) {
-            if (isSeat(keys[index])) {
-                sum += pages.prefetchSeat((int) keys[index]);
-            }
-        }
-        prefetchSink = sum;
     }
 
     @Override

@@ -60,26 +60,49 @@ final class SeatPages {
 
     /** Must precede the getters. */
     void verifySeat(int seat) {
+        var _ = getVerifiedPage(seat);
+    }
+
+    /** Like {@link #verifySeat}, and returns the page for the static getters. */
+    byte[] getVerifiedPage(int seat) {
         byte[] page = pages[seat >>> PAGE_SHIFT];
         if (page.length > 0) {
             SeatRecords.verifyRecord(page, seat);
         }
+        return page;
     }
 
     long getOwnership(int seat) {
-        byte[] page = pages[seat >>> PAGE_SHIFT];
+        return getOwnership(pages[seat >>> PAGE_SHIFT], seat);
+    }
+
+    static long getOwnership(byte[] page, int seat) {
         return page.length == 0 ? 0 : SeatRecords.readOwnership(page, seat);
     }
 
     long getExpiry(int seat) {
-        byte[] page = pages[seat >>> PAGE_SHIFT];
+        return getExpiry(pages[seat >>> PAGE_SHIFT], seat);
+    }
+
+    static long getExpiry(byte[] page, int seat) {
         return page.length == 0 ? 0 : SeatRecords.readExpiry(page, seat);
     }
 
-    /** Loads the record and its mark. A second load of the record cost more than it saved; see journal/check-values.md. */
-    long prefetchSeat(int seat) {
-        byte[] page = pages[seat >>> PAGE_SHIFT];
-        return page.length == 0 ? 0 : SeatRecords.readExpiry(page, seat) + (marks.isMarked(seat) ? 1 : 0);
+    /** Loads the records and the marks of a range of {@code seats}, in loops that are short enough for the misses to overlap. */
+    long prefetchSeats(int[] seats, int start, int end, int seatCount) {
+        byte[][] allPages = pages;
+        long sum = 0;
+        for (int index = start; index < end; index++) {
+            int seat = Math.min(seats[index], seatCount - 1);
+            byte[] page = allPages[seat >>> PAGE_SHIFT];
+            if (page.length > 0) {
+                sum += SeatRecords.readEdgeBytes(page, seat);
+            }
+        }
+        for (int index = start; index < end; index++) {
+            sum += marks.prefetchMark(Math.min(seats[index], seatCount - 1));
+        }
+        return sum;
     }
 
     /** Returns the first seat from {@code seat} on that is not free, or at least {@code endSeat}. Verifies the seats up to it. */

@@ -37,8 +37,12 @@ public final class SeatPayload {
         return OPERATIONS[operationOrdinal];
     }
 
+    int getOperationOrdinal() {
+        return operationOrdinal;
+    }
+
     int getMaxSeatCount() {
-        return getOperation() == SeatOperation.READ ? 1 : SeatCommands.MAX_SEATS_PER_COMMAND;
+        return operationOrdinal == SeatOperation.READ.ordinal() ? 1 : SeatCommands.MAX_SEATS_PER_COMMAND;
     }
 
     /** Returns the owner, or 0 for a read. */

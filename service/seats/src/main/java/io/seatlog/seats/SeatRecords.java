@@ -10,7 +10,7 @@ import java.nio.ByteOrder;
 final class SeatRecords {
     static final int SEAT_BYTES = 2 * Long.BYTES + Integer.BYTES;
     // A page is allocated at its first write, which a small one delays little.
-    static final int PAGE_SHIFT = 10;
+    static final int PAGE_SHIFT = 12;
     static final int SEATS_PER_PAGE = 1 << PAGE_SHIFT;
 
     private static final VarHandle LONG_VIEW =
@@ -30,6 +30,11 @@ final class SeatRecords {
 
     static int readCheck(byte[] page, int seat) {
         return (int) INT_VIEW.get(page, getOffset(seat) + 2 * Long.BYTES);
+    }
+
+    /** Touches both cache lines of a record that spans two. */
+    static int readEdgeBytes(byte[] page, int seat) {
+        return page[getOffset(seat)] + page[getOffset(seat) + SEAT_BYTES - 1];
     }
 
     static void writeRecord(byte[] page, int seat, long ownership, long expiry) {

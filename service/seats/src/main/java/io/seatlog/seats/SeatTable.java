@@ -86,11 +86,7 @@ final class SeatTable implements RecordTable {
             while (count < changedSeats.length && !pages.marks.isEmpty()) {
                 changedSeats[count++] = pages.marks.pollIndex();
             }
-            long sum = 0;
-            for (int index = 0; index < count; index++) {
-                sum += pages.prefetchSeat(changedSeats[index]);
-            }
-            prefetchSink = sum;
+            prefetchSink = pages.prefetchSeats(changedSeats, 0, count, seatCount);
             for (int index = 0; index < count; index++) {
                 pages.verifySeat(changedSeats[index]);
                 writeRecord(changedSeats[index]);

@@ -37,8 +37,15 @@ enum Transition {
         };
     }
 
-    static Transition getTransition(SeatOperation operation) {
-        return BY_OPERATION[operation.ordinal()];
+    static Transition getTransition(int operationOrdinal) {
+        return BY_OPERATION[operationOrdinal];
+    }
+
+    static SeatState getState(long ownership) {
+        if (ownership == FREE) {
+            return SeatState.FREE;
+        }
+        return (ownership & SOLD_FLAG) == 0 ? SeatState.HELD : SeatState.SOLD;
     }
 
     long getExpectedOwnership(long owner) {
