@@ -68,6 +68,8 @@ final class BatchTask {
     /** Becomes part of the {@link #results}, unlike the following arrays. */
     private int[] commandIndexes = {};
 
+    private long[] idHighs = {};
+    private long[] idLows = {};
     private long[] requestHashes = {};
     private long[] fingerprints = {};
     private byte[] outcomes = {};
@@ -124,6 +126,8 @@ final class BatchTask {
         entryCount = batch.countCommands();
         commandIndexes = batch.listCommandIndexes();
         if (outcomes.length < entryCount) {
+            idHighs = new long[2 * entryCount];
+            idLows = new long[2 * entryCount];
             requestHashes = new long[2 * entryCount];
             fingerprints = new long[2 * entryCount];
             outcomes = new byte[2 * entryCount];
@@ -131,8 +135,9 @@ final class BatchTask {
         }
         for (int entry = 0; entry < entryCount; entry++) {
             int commandIndex = commandIndexes[entry];
-            requestHashes[entry] = table.hashRequestId(
-                    commands.getRequestIdHigh(commandIndex), commands.getRequestIdLow(commandIndex));
+            idHighs[entry] = commands.getRequestIdHigh(commandIndex);
+            idLows[entry] = commands.getRequestIdLow(commandIndex);
+            requestHashes[entry] = table.hashRequestId(idHighs[entry], idLows[entry]);
             fingerprints[entry] = Hashes.computeStoredFingerprint(commands, commandIndex);
         }
     }
@@ -143,7 +148,10 @@ final class BatchTask {
         prefetchIndexSlots(table);
         int newCount = 0;
         for (int entry = 0; entry < entryCount; entry++) {
-            outcomes[entry] = reserveRequestId(entry);
+            long address = PendingCommands.createAddress(taskIndex, commandIndexes[entry]);
+            if (outcomes[entry] != EXECUTED || !lookups.insertIfHashIsNew(entry, address)) {
+                outcomes[entry] = reserveRequestId(entry, address);
+            }
             if (outcomes[entry] == EXECUTED) {
                 newIndexes[newCount++] = commandIndexes[entry];
             }
@@ -160,7 +168,7 @@ final class BatchTask {
         EntryIndex index = null;
         byte outcome = EXECUTED;
         for (int entry = 0; entry < entryCount; entry++) {
-            long idHigh = commands.getRequestIdHigh(commandIndexes[entry]);
+            long idHigh = idHighs[entry];
             if (Command.decodeRequestMillis(idHigh) != previousMillis) {
                 previousMillis = Command.decodeRequestMillis(idHigh);
                 outcome = judgeRequestTime(idHigh, table);
@@ -184,7 +192,7 @@ final class BatchTask {
         return ageMicros < -FutureRequestId.MAX_LEAD_MICROS ? IN_FUTURE : EXECUTED;
     }
 
-    private byte reserveRequestId(int entry) {
+    private byte reserveRequestId(int entry, long pendingAddress) {
         if (lookups.isEmpty(entry)) {
             return outcomes[entry];
         }
@@ -194,18 +202,16 @@ final class BatchTask {
             return DUPLICATE;
         }
         if (outcomes[entry] == EXECUTED) {
-            segment.writeSlot(
-                    position, requestHashes[entry], PendingCommands.createAddress(taskIndex, commandIndexes[entry]));
+            segment.writeSlot(position, requestHashes[entry], pendingAddress);
         }
         return outcomes[entry];
     }
 
     private int findSlot(int entry) {
-        int commandIndex = commandIndexes[entry];
         return lookups.findPosition(
                 entry,
-                commands.getRequestIdHigh(commandIndex),
-                commands.getRequestIdLow(commandIndex),
+                idHighs[entry],
+                idLows[entry],
                 pendingCommands);
     }
 
@@ -245,8 +251,8 @@ final class BatchTask {
         long sum = 0;
         for (int entry = 0; entry < entryCount; entry++) {
             sum += Hashes.hashResult(
-                    commands.getRequestIdHigh(commandIndexes[entry]),
-                    commands.getRequestIdLow(commandIndexes[entry]),
+                    idHighs[entry],
+                    idLows[entry],
                     outcomes[entry],
                     data.getArray(),
                     offsets[entry],
@@ -256,13 +262,12 @@ final class BatchTask {
     }
 
     private void storeResult(int entry, byte[] resultData, int resultStart, int resultBytes) {
-        int commandIndex = commandIndexes[entry];
         int foundPosition = lookups.getFoundPosition(entry);
         int position = foundPosition >= 0 ? foundPosition : findSlot(entry);
         IndexSegment segment = lookups.getSegment(entry);
         long address = segment.arena.appendEntry(
-                commands.getRequestIdHigh(commandIndex),
-                commands.getRequestIdLow(commandIndex),
+                idHighs[entry],
+                idLows[entry],
                 fingerprints[entry],
                 resultData,
                 resultStart,
@@ -287,7 +292,7 @@ final class BatchTask {
                     outcomes[entry] = CONFLICT;
                 }
             } else if (outcomes[entry] == IN_FUTURE) {
-                long requestMillis = Command.decodeRequestMillis(commands.getRequestIdHigh(commandIndexes[entry]));
+                long requestMillis = Command.decodeRequestMillis(idHighs[entry]);
                 new FutureRequestId(requestMillis, timestampMicros / 1000).encodeResult(allResults);
             } else if (outcomes[entry] == EXECUTED) {
                 int start = resultOffsets[newPosition++];

@@ -64,6 +64,23 @@ final class IndexSegment {
         return position;
     }
 
+    /**
+     * Inserts {@code address} unless a slot has the same hash bits, so that a new request ID need not be read.
+     *
+     * @return its position, or -1 if nothing was inserted
+     */
+    int insertIfHashIsNew(int homePosition, long hash, long address) {
+        int position = homePosition;
+        for (long slot = slots[position]; slot != EMPTY_SLOT; slot = slots[position]) {
+            if (((verifySlot(slot) ^ hash) & HASH_MASK) == 0) {
+                return -1;
+            }
+            position = getNextPosition(position);
+        }
+        writeSlot(position, hash, address);
+        return position;
+    }
+
     private boolean hasRequestId(long address, long idHigh, long idLow, PendingCommands pendingCommands) {
         return PendingCommands.isPending(address)
                 ? pendingCommands.hasRequestId(address, idHigh, idLow)
@@ -71,8 +88,11 @@ final class IndexSegment {
     }
 
     private long readSlot(int position) {
-        long slot = slots[position];
-        if (Long.bitCount(slot) % 2 == 0) {
+        return verifySlot(slots[position]);
+    }
+
+    private static long verifySlot(long slot) {
+        if ((Long.bitCount(slot) & 1) == 0) {
             throw new CorruptedStateException("an index slot of the stored results");
         }
         return slot;

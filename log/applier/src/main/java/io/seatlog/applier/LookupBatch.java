@@ -66,6 +66,17 @@ final class LookupBatch {
         return positions[lookup];
     }
 
+    /** The fast path for a new request ID. If it returns false, use {@link #findPosition}. Must precede that method. */
+    boolean insertIfHashIsNew(int lookup, long address) {
+        IndexSegment segment = segments[lookup];
+        if (segment == null || segment.isReplaced()) {
+            return false;
+        }
+        int position = segment.insertIfHashIsNew(positions[lookup], hashes[lookup], address);
+        positions[lookup] = position;
+        return position >= 0;
+    }
+
     /** Returns the position that {@link #findPosition} found, or -1 if a rehash may have moved the slot since. */
     int getFoundPosition(int lookup) {
         return Objects.requireNonNull(segments[lookup]).isReplaced() ? -1 : positions[lookup];
