@@ -131,6 +131,12 @@ public final class ByteReader {
         return Arrays.equals(data, position, limit, other.data, other.position, other.limit);
     }
 
+    /** Points {@code slice} at the next {@code byteCount} bytes, and returns it. */
+    public ByteReader readSlice(int byteCount, ByteReader slice) {
+        int start = skipBytes(byteCount);
+        return slice.reset(data, start, position);
+    }
+
     public void copyRemainingTo(ByteWriter target) {
         target.writeShortBytes(data, position, limit - position);
         position = limit;

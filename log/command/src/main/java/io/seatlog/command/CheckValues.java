@@ -64,8 +64,13 @@ public final class CheckValues {
 
     /** Returns {@code content} followed by its check value, for a snapshot's header. */
     public static byte[] appendCheck(byte[] content) {
-        byte[] checked = Arrays.copyOf(content, content.length + Integer.BYTES);
-        INT_VIEW.set(checked, content.length, computeCheck(content));
+        return appendCheck(content, content.length);
+    }
+
+    /** Like {@link #appendCheck(byte[])}, for the first {@code byteCount} bytes. */
+    public static byte[] appendCheck(byte[] content, int byteCount) {
+        byte[] checked = Arrays.copyOf(content, byteCount + Integer.BYTES);
+        INT_VIEW.set(checked, byteCount, computeCheck(content, byteCount));
         return checked;
     }
 
@@ -75,14 +80,19 @@ public final class CheckValues {
      * @throws CorruptedStateException with {@code description} if the check value is wrong
      */
     public static byte[] removeCheck(byte[] checked, String description) {
-        byte[] content = Arrays.copyOf(checked, Math.max(0, checked.length - Integer.BYTES));
-        if (checked.length < Integer.BYTES || (int) INT_VIEW.get(checked, content.length) != computeCheck(content)) {
-            throw new CorruptedStateException(description);
-        }
-        return content;
+        verifyCheck(checked, description);
+        return Arrays.copyOf(checked, checked.length - Integer.BYTES);
     }
 
-    private static int computeCheck(byte[] content) {
-        return finishCheck(addBytes(startCheck(0), content, 0, content.length));
+    /** Like {@link #removeCheck}, without a copy. */
+    public static void verifyCheck(byte[] checked, String description) {
+        int byteCount = checked.length - Integer.BYTES;
+        if (byteCount < 0 || (int) INT_VIEW.get(checked, byteCount) != computeCheck(checked, byteCount)) {
+            throw new CorruptedStateException(description);
+        }
+    }
+
+    private static int computeCheck(byte[] content, int byteCount) {
+        return finishCheck(addBytes(startCheck(0), content, 0, byteCount));
     }
 }

@@ -7,15 +7,8 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.command.chunk.Chunk;
 import io.seatlog.core.execution.ResultDelta;
 import io.seatlog.core.execution.ResultRecorder;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
-import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record ResultLog(List<Segment> segments) {
     public static final ResultLog EMPTY = new ResultLog(List.of());
 
-    /** A compressed {@link ResultDelta.Block}. */
+    /** A saved {@link ResultDelta.Block}. */
     public record Segment(long oldestTimestamp, long requestEndMicros, Chunk chunk) {}
 
     /** Writes the contents of chunks. */
@@ -47,30 +40,11 @@ public record ResultLog(List<Segment> segments) {
         }
         for (ResultDelta.Block block : delta.blocks()) {
             Chunk chunk =
-                    writer.writeChunks(List.of(compressBlock(block.content()))).getFirst();
+                    writer.writeChunks(List.of(block.content())).getFirst();
             ResultRecorder.verifyBlock(block.content());
             segments.add(new Segment(block.oldestTimestamp(), block.requestEndMicros(), chunk));
         }
         return new ResultLog(List.copyOf(segments));
-    }
-
-    private static byte[] compressBlock(byte[] content) {
-        var compressed = new ByteArrayOutputStream(content.length / 2);
-        try (var deflater = new Deflater(Deflater.BEST_SPEED);
-                var output = new DeflaterOutputStream(compressed, deflater, content.length)) {
-            output.write(content);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-        return compressed.toByteArray();
-    }
-
-    static byte[] decompressBlock(byte[] compressed) {
-        try (var input = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
-            return input.readAllBytes();
-        } catch (IOException exception) {
-            throw new IllegalArgumentException("a block of results is malformed", exception);
-        }
     }
 
     public boolean isEmpty() {

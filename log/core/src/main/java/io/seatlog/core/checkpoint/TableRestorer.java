@@ -49,7 +49,7 @@ public final class TableRestorer {
         saved = new CheckpointEvent.Saved(
                 checkpoint, checkpoint.isSelfContained() ? snapshot : snapshot.withParts(new CompletedParts()));
         List.copyOf(new ChunkContents(checkpoint.results().listChunks(), reader)).parallelStream()
-                .map(content -> ResultRecorder.readBatches(ResultLog.decompressBlock(content)))
+                .map(ResultRecorder::readBatches)
                 .toList()
                 .forEach(batches -> batches.forEach(this::addBatch));
     }

@@ -5,7 +5,6 @@ import io.seatlog.applier.TableBuilder;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.CheckValues;
-import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.core.model.InstanceId;
 import java.util.ArrayList;
@@ -16,8 +15,7 @@ import java.util.OptionalLong;
  * Encodes the first results since the last capture. See journal/request-ids-once.md.
  *
  * <p>A block is a sequence of batches, and a check value. A batch is its epoch, coordinator and timestamp, the size of its
- * entries and the entries. An entry is twice its result's size, plus 1 if the number of skipped commands follows, and
- * the result.
+ * {@link ResultEntries} and those.
  */
 public final class ResultRecorder {
     private static final int BLOCK_BYTES = 128 << 10;
@@ -27,20 +25,14 @@ public final class ResultRecorder {
     public record RecordedBatch(long epochNumber, InstanceId id, byte[] block, int start, int end) {
         /** {@code table} must have loaded the instance's batch. */
         public void addEntries(TableBuilder table) {
-            var input = new ByteReader().reset(block, start, end);
-            for (int commandIndex = 0; input.getRemaining() > 0; commandIndex++) {
-                long header = input.readVarint();
-                commandIndex += (header & 1) == 0 ? 0 : (int) input.readVarint();
-                int resultBytes = (int) (header >>> 1);
-                table.addEntry(commandIndex, block, input.skipBytes(resultBytes), resultBytes);
-            }
+            new ResultEntries().readEntries(new ByteReader().reset(block, start, end), table::addEntry);
         }
     }
 
     private final CommandApplier applier;
     private final ByteWriter openBlock = new ByteWriter(256);
     private final ByteWriter entries = new ByteWriter(256);
-    private final ByteReader result = new ByteReader();
+    private final ResultEntries encoder = new ResultEntries();
     private final List<ResultDelta.Block> blocks = new ArrayList<>();
     private OptionalLong baseWatermark = OptionalLong.empty();
     private long oldestTimestamp;
@@ -52,19 +44,8 @@ public final class ResultRecorder {
 
     void addResults(long epochNumber, InstanceId id, Results results) {
         entries.truncate(0);
-        int nextIndex = 0;
-        for (int entry = 0; entry < results.getCount(); entry++) {
-            if (results.getOutcome(entry) == Outcome.EXECUTED) {
-                int skippedCount = results.getCommandIndex(entry) - nextIndex;
-                entries.writeVarint(2L * results.readResult(entry, result).getRemaining() + Math.min(1, skippedCount));
-                if (skippedCount > 0) {
-                    entries.writeVarint(skippedCount);
-                }
-                result.copyRemainingTo(entries);
-                nextIndex += skippedCount + 1;
-            }
-        }
-        if (nextIndex > 0) {
+        encoder.writeEntries(results, entries);
+        if (entries.getLength() > 0) {
             appendBatch(epochNumber, id);
         }
     }
@@ -89,7 +70,7 @@ public final class ResultRecorder {
             blocks.add(new ResultDelta.Block(
                     oldestTimestamp,
                     applier.computeRequestEndMicros(newestTimestamp),
-                    CheckValues.appendCheck(openBlock.toByteArray())));
+                    CheckValues.appendCheck(openBlock.getArray(), openBlock.getLength())));
             openBlock.truncate(0);
         }
         long requestStartMicros = applier.getRetainedRequestStartMicros();
@@ -132,6 +113,6 @@ public final class ResultRecorder {
 
     /** @throws io.seatlog.command.CorruptedStateException if the block is damaged */
     public static void verifyBlock(byte[] content) {
-        CheckValues.removeCheck(content, DESCRIPTION);
+        CheckValues.verifyCheck(content, DESCRIPTION);
     }
 }
