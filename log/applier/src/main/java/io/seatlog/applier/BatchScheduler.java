@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * would have to wait, so a helper that starts late delays nothing. See journal/executor-pipeline.md.
  */
 final class BatchScheduler {
-    /** The second one starts only once the first has fallen behind. */
-    static final int MAX_HELPER_COUNT = 2;
-
     private final List<BatchTask> tasks;
     private final Executor helpers;
 
@@ -128,7 +125,7 @@ final class BatchScheduler {
         }
         int executedCount = getCompletedCount(Step.EXECUTE);
         if (executedCount > 1 && executedCount < startedCount) {
-            helperLimit = MAX_HELPER_COUNT;
+            helperLimit = Helpers.MAX_COUNT;
         }
         return claimStep(findReadyTask(false));
     }

@@ -208,11 +208,7 @@ final class BatchTask {
     }
 
     private int findSlot(int entry) {
-        return lookups.findPosition(
-                entry,
-                idHighs[entry],
-                idLows[entry],
-                pendingCommands);
+        return lookups.findPosition(entry, idHighs[entry], idLows[entry], pendingCommands);
     }
 
     private boolean hasOnlyNewCommands() {
@@ -266,12 +262,7 @@ final class BatchTask {
         int position = foundPosition >= 0 ? foundPosition : findSlot(entry);
         IndexSegment segment = lookups.getSegment(entry);
         long address = segment.arena.appendEntry(
-                idHighs[entry],
-                idLows[entry],
-                fingerprints[entry],
-                resultData,
-                resultStart,
-                resultBytes);
+                idHighs[entry], idLows[entry], fingerprints[entry], resultData, resultStart, resultBytes);
         segment.setSlot(position, requestHashes[entry], address);
     }
 

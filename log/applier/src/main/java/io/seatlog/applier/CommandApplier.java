@@ -10,7 +10,6 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,48 +25,41 @@ public final class CommandApplier {
     /** The part of {@link #estimateEntryBytes} that no snapshot has. */
     public static final int INDEX_BYTES_PER_ENTRY = EntryIndex.BYTES_PER_ENTRY;
 
-    /** The most tasks that an applier gives to its helpers at a time. */
-    public static final int MAX_HELPER_COUNT = BatchScheduler.MAX_HELPER_COUNT;
-
     /** Results up to this size survive a rewind, since dropping them also expires new request IDs with their times. */
     private static final long MAX_FUTURE_CHUNK_BYTES = 1 << 20;
-
-    // Waking another thread takes as long as applying a few hundred commands; see journal/executor-pipeline.md.
-    private static final int MIN_HANDOFF_COMMANDS = 3_000;
-    private static final int MIN_BUSY_HANDOFF_COMMANDS = 200;
-    private static final int MIN_HANDOFF_COMMANDS_PER_BATCH = 50;
 
     private final StateMachine stateMachine;
     private final long retryWindowMicros;
     private final long hashSeed;
+    private final Helpers helpers;
     private final BatchTask firstTask;
     private final BatchScheduler scheduler;
     private final ResultFinder finder;
     private DeduplicationTable table;
 
     public CommandApplier(StateMachine stateMachine, long retryWindowMicros) {
-        this(stateMachine, retryWindowMicros, 0, Runnable::run);
+        this(stateMachine, retryWindowMicros, 0, Helpers.NONE);
     }
 
     /**
      * @param hashSeed affects no outcome and no snapshot; a random value keeps clients from choosing request IDs that
      *     collide in the index
-     * @param helpers decode, deduplicate and encode a backlog while the caller executes it. They affect no outcome.
      */
-    public CommandApplier(StateMachine stateMachine, long retryWindowMicros, long hashSeed, Executor helpers) {
+    public CommandApplier(StateMachine stateMachine, long retryWindowMicros, long hashSeed, Helpers helpers) {
         if (retryWindowMicros <= 0) {
             throw new IllegalArgumentException("retryWindowMicros must be positive, but is " + retryWindowMicros);
         }
         this.stateMachine = stateMachine;
         this.retryWindowMicros = retryWindowMicros;
         this.hashSeed = hashSeed;
+        this.helpers = helpers;
         var pendingCommands = new PendingCommands();
         List<BatchTask> tasks = IntStream.range(0, PendingCommands.BATCH_COUNT)
                 .mapToObj(index ->
                         new BatchTask(pendingCommands, index, retryWindowMicros, stateMachine.createBatchProcessor()))
                 .toList();
         firstTask = tasks.getFirst();
-        scheduler = new BatchScheduler(tasks, helpers);
+        scheduler = new BatchScheduler(tasks, helpers.executor());
         finder = new ResultFinder(pendingCommands, retryWindowMicros);
         table = createEmptyTable();
     }
@@ -78,7 +70,7 @@ public final class CommandApplier {
      * @param isBusy whether the calling thread is near saturation, so that the helpers are worth their cost for a small backlog too
      */
     public void applyBatches(List<OrderedBatch> batches, boolean isBusy, BatchObserver observer) {
-        if (isWorthHandoff(batches, isBusy)) {
+        if (helpers.isWorthHandoff(batches, isBusy)) {
             scheduler.applyBatches(batches, table, observer);
             return;
         }
@@ -104,16 +96,6 @@ public final class CommandApplier {
      */
     public FoundDuplicates findDuplicates(OrderedBatch batch) {
         return finder.findDuplicates(batch, table);
-    }
-
-    private static boolean isWorthHandoff(List<OrderedBatch> batches, boolean isBusy) {
-        int commandCount = 0;
-        for (OrderedBatch batch : batches) {
-            commandCount += batch.countCommands();
-        }
-        return batches.size() > 1
-                && commandCount >= (isBusy ? MIN_BUSY_HANDOFF_COMMANDS : MIN_HANDOFF_COMMANDS)
-                && commandCount >= batches.size() * MIN_HANDOFF_COMMANDS_PER_BATCH;
     }
 
     /** See {@link StateMachine#onWatermarkAdvanced}. */

@@ -53,7 +53,7 @@ class BitFlipTest {
 
     static final class Replica {
         final SeatInventory inventory = new SeatInventory(SEAT_COUNT);
-        final CommandApplier applier = new CommandApplier(inventory, 60_000_000, 1, Runnable::run);
+        final CommandApplier applier = new CommandApplier(inventory, 60_000_000, 1, Helpers.NONE);
 
         Object getTable() {
             return MemoryFaults.readField(applier, "table");

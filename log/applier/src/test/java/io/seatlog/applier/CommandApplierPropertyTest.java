@@ -93,7 +93,7 @@ class CommandApplierPropertyTest {
                 parts.forEach(part -> capturedParts.computeIfAbsent(part, byte[]::clone));
                 if (random.nextBoolean()) {
                     applier = new CommandApplier(
-                            new SequenceStateMachine(), WINDOW_MICROS, random.nextLong(), Runnable::run);
+                            new SequenceStateMachine(), WINDOW_MICROS, random.nextLong(), Helpers.NONE);
                     applier.restoreSnapshot(parts);
                 }
             }
@@ -107,11 +107,17 @@ class CommandApplierPropertyTest {
         var reference = new ReferenceApplier();
         List<Request> history = new ArrayList<>();
         var handoffCount = new AtomicInteger();
-        try (var thread = Executors.newFixedThreadPool(CommandApplier.MAX_HELPER_COUNT)) {
-            var applier = new CommandApplier(new SequenceStateMachine(), WINDOW_MICROS, seed, step -> {
-                handoffCount.incrementAndGet();
-                thread.execute(step);
-            });
+        try (var thread = Executors.newFixedThreadPool(Helpers.MAX_COUNT)) {
+            var applier = new CommandApplier(
+                    new SequenceStateMachine(),
+                    WINDOW_MICROS,
+                    seed,
+                    new Helpers(
+                            step -> {
+                                handoffCount.incrementAndGet();
+                                thread.execute(step);
+                            },
+                            0));
             for (int round = 0; round < 3; round++) {
                 long timestampMicros = 1_800_000_000_000_000L + round * 5_000L;
                 List<OrderedBatch> batches = new ArrayList<>();

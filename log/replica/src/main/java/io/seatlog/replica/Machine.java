@@ -1,5 +1,6 @@
 package io.seatlog.replica;
 
+import io.seatlog.applier.Helpers;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.Member;
 import io.seatlog.core.protocol.runtime.Output;
@@ -13,7 +14,6 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -48,8 +48,8 @@ final class Machine implements Environment {
     }
 
     @Override
-    public Executor createExecutorHelpers() {
-        return ExecutorHelpers.createExecutor();
+    public Helpers createExecutorHelpers() {
+        return HelperThreads.createHelpers();
     }
 
     @Override

@@ -1,8 +1,8 @@
 package io.seatlog.seats;
 
-import io.seatlog.command.NewCommands;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.Command;
+import io.seatlog.command.NewCommands;
 
 /** Commands on seats in parallel arrays, validated as far as that needs no state. Reusable, and not thread-safe. */
 final class DecodedCommands {

@@ -1,11 +1,11 @@
 package io.seatlog.seats;
 
-import io.seatlog.command.NewCommands;
-import io.seatlog.command.BatchProcessor;
 import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.BatchProcessor;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.NewCommands;
 
 /** Executes single commands through the batch encoding: at even times with a processor, and at odd times without. */
 record InventoryDriver(SeatInventory inventory) {

@@ -20,7 +20,7 @@ import io.seatlog.command.Results;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.peer.Submissions.Submission;
-import io.seatlog.replica.ExecutorHelpers;
+import io.seatlog.replica.HelperThreads;
 import io.seatlog.replica.pipeline.SnapshotPacer;
 import io.seatlog.storage.FileDisk;
 import io.seatlog.storage.SnapshotStore;
@@ -96,7 +96,7 @@ final class RaftLog implements CommandLog {
                         application,
                         TimeUnit.MICROSECONDS.convert(config.getRetryWindow()),
                         0,
-                        ExecutorHelpers.createExecutor()),
+                        HelperThreads.createHelpers()),
                 new IncrementalCapture(application),
                 new SnapshotStore(new FileDisk(Files.createDirectories(dataDirectory.resolve("state")))),
                 snapshotPacer,

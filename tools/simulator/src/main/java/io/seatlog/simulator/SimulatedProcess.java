@@ -1,5 +1,6 @@
 package io.seatlog.simulator;
 
+import io.seatlog.applier.Helpers;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 
 /** One run of a replica, from its start to its crash: the simulated threads and clocks of a production pipeline. */
@@ -99,8 +99,8 @@ abstract class SimulatedProcess implements Environment, History.Target {
     }
 
     @Override
-    public Executor createExecutorHelpers() {
-        return Runnable::run;
+    public Helpers createExecutorHelpers() {
+        return Helpers.INLINE;
     }
 
     @Override

@@ -39,8 +39,7 @@ public record ResultLog(List<Segment> segments) {
             segments.removeIf(segment -> segment.requestEndMicros <= delta.requestStartMicros());
         }
         for (ResultDelta.Block block : delta.blocks()) {
-            Chunk chunk =
-                    writer.writeChunks(List.of(block.content())).getFirst();
+            Chunk chunk = writer.writeChunks(List.of(block.content())).getFirst();
             ResultRecorder.verifyBlock(block.content());
             segments.add(new Segment(block.oldestTimestamp(), block.requestEndMicros(), chunk));
         }

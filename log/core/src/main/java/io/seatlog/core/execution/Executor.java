@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.seatlog.applier.BatchObserver;
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.applier.Helpers;
 import io.seatlog.applier.OrderedBatch;
 import io.seatlog.command.Batch;
 import io.seatlog.command.ExecutionListener;
@@ -88,16 +89,15 @@ public final class Executor {
 
     public Executor(
             CoreConfig config, StateMachine stateMachine, ExecutionListener listener, Consumer<ExecutorOutput> output) {
-        this(config, stateMachine, listener, output, Runnable::run);
+        this(config, stateMachine, listener, output, Helpers.NONE);
     }
 
-    /** @param helpers see {@link CommandApplier} */
     public Executor(
             CoreConfig config,
             StateMachine stateMachine,
             ExecutionListener listener,
             Consumer<ExecutorOutput> output,
-            java.util.concurrent.Executor helpers) {
+            Helpers helpers) {
         this.config = config;
         this.stateMachine = stateMachine;
         this.listener = listener;

@@ -1,10 +1,10 @@
 package io.seatlog.replica.pipeline;
 
+import io.seatlog.applier.Helpers;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.Member;
 import io.seatlog.core.protocol.runtime.Output;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 
 /** The processors, clocks and links of a machine, real or simulated. */
@@ -12,8 +12,7 @@ public interface Environment {
     /** Arranges the steps of {@code stage}. None may run before the pipeline's constructor has returned. */
     <T> StageQueue<T> scheduleStage(Stage<T> stage);
 
-    /** See {@link io.seatlog.applier.CommandApplier}. */
-    Executor createExecutorHelpers();
+    Helpers createExecutorHelpers();
 
     /** Returns a positive time that never decreases. */
     long readMonotonicMicros();

@@ -78,6 +78,11 @@ final class ExecutorStage implements Stage<QueuedInputs> {
         return queue.getStepStartMicros();
     }
 
+    /** Only for the stage's own thread. */
+    boolean isBusy() {
+        return utilization.isBusy();
+    }
+
     StageDelay getDelay(long monotonicMicros) {
         return queue.getDelay(monotonicMicros);
     }

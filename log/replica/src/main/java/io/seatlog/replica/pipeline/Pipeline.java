@@ -238,7 +238,9 @@ public final class Pipeline implements CommandLog {
         backupCapture.observeOutput(output);
         long[] phaseEnds = phases.observeExecutorOutput(output, executor.getStepStartMicros());
         protocol.addExecutorOutput(
-                output, core -> phases.reportResults(phaseEnds, () -> core.onExecutorOutput(output)));
+                output,
+                !executor.isBusy(),
+                core -> phases.reportResults(phaseEnds, () -> core.onExecutorOutput(output)));
     }
 
     private void onCheckpointEvent(CheckpointEvent event) {

@@ -135,11 +135,12 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     }
 
     /** @param action passes {@code output} to the core */
-    void addExecutorOutput(ExecutorOutput output, Consumer<ReplicaCore> action) {
+    /** @param mayRunStep whether the caller has the time to answer the clients itself, which saves a wake-up */
+    void addExecutorOutput(ExecutorOutput output, boolean mayRunStep, Consumer<ReplicaCore> action) {
         var input = new Input(0, false, action);
         if (output instanceof ExecutorOutput.Progress) {
             queue.addWithoutWakeup(input);
-        } else if (output instanceof ExecutorOutput.Executed && isPaused()) {
+        } else if (output instanceof ExecutorOutput.Executed && isPaused() && mayRunStep) {
             queue.addForScheduledStep(input);
             queue.runStep();
         } else {

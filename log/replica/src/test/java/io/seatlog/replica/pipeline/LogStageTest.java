@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
+import io.seatlog.applier.Helpers;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message.Promise;
 import io.seatlog.core.model.LogPosition;
@@ -15,7 +16,6 @@ import io.seatlog.storage.StorageException;
 import io.seatlog.storage.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,7 +106,7 @@ class LogStageTest implements Environment, PositionMarker {
     }
 
     @Override
-    public Executor createExecutorHelpers() {
+    public Helpers createExecutorHelpers() {
         throw new UnsupportedOperationException();
     }
 

@@ -1,34 +1,36 @@
 package io.seatlog.replica;
 
-import io.seatlog.applier.CommandApplier;
+import io.seatlog.applier.Helpers;
 import java.time.Duration;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** The threads that take over all of the executor's work outside the state machine while it has a backlog. */
-public final class ExecutorHelpers {
+public final class HelperThreads {
     /** With fewer cores the threads would only take turns. */
     private static final int MIN_CORE_COUNT = 4;
 
+    /** Waking a thread takes about 30 µs on a virtual machine; see journal/executor-pipeline.md. */
+    private static final int HANDOFF_COMMANDS = 50;
+
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
 
-    private ExecutorHelpers() {}
+    private HelperThreads() {}
 
     /** The threads end when they are idle, so the result needs no closing. The applier bounds its queue. */
-    public static Executor createExecutor() {
+    public static Helpers createHelpers() {
         if (Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT) {
-            return Runnable::run;
+            return Helpers.NONE;
         }
         var pool = new ThreadPoolExecutor(
-                CommandApplier.MAX_HELPER_COUNT,
-                CommandApplier.MAX_HELPER_COUNT,
+                Helpers.MAX_COUNT,
+                Helpers.MAX_COUNT,
                 IDLE_TIMEOUT.toNanos(),
                 TimeUnit.NANOSECONDS,
                 new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().daemon().name("seatlog-helper").factory());
         pool.allowCoreThreadTimeOut(true);
-        return pool;
+        return new Helpers(pool, HANDOFF_COMMANDS);
     }
 }
