@@ -87,6 +87,6 @@ final class ResultEntries {
     }
 
     private static int findSlot(long headWord, int byteCount) {
-        return (int) ((headWord + byteCount) * 0x9E3779B97F4A7C15L >>> (Long.SIZE - SLOT_BITS));
+        return (int) (((headWord + byteCount) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
     }
 }
