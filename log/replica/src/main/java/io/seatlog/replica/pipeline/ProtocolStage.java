@@ -134,8 +134,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         }
     }
 
-    /** @param action passes {@code output} to the core */
-    /** @param mayRunStep whether the caller has the time to answer the clients itself, which saves a wake-up */
+    /**
+     * @param mayRunStep whether the caller has the time to answer the clients itself, which saves a wake-up
+     * @param action passes {@code output} to the core
+     */
     void addExecutorOutput(ExecutorOutput output, boolean mayRunStep, Consumer<ReplicaCore> action) {
         var input = new Input(0, false, action);
         if (output instanceof ExecutorOutput.Progress) {
