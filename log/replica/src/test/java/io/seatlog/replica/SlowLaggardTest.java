@@ -2,6 +2,9 @@ package io.seatlog.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.command.Results;
+import io.seatlog.command.Batch;
+import java.util.concurrent.CompletableFuture;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.ExecutionListener;
@@ -91,7 +94,34 @@ class SlowLaggardTest {
         runLoadUntil(() -> replicas.get(2).getStatus().notices().isEmpty());
     }
 
+    @Test
+    void replicaWhoseExecutorIsFarBehindKeepsStoringProposalsUpToTheLimitOfItsInstanceStore() throws Exception {
+        var isReleased = new CompletableFuture<Boolean>();
+        var blockingListener = new ExecutionListener() {
+            @Override
+            public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
+                isReleased.join();
+            }
+        };
+        List<InetSocketAddress> addresses = findFreeAddresses();
+        startReplica(addresses, 0);
+        startReplica(addresses, 0);
+        startReplica(addresses, 0, 1 << 20, blockingListener);
+        try {
+            runLoadUntil(() -> getMetric(0, Metric.EXECUTED_COMMANDS_TOTAL) * COMMAND_BYTES > HEAP_BYTES / 2);
+            assertThat(getMetric(2, Metric.RETAINED_BYTES)).isGreaterThan(HEAP_BYTES / 5);
+        } finally {
+            isReleased.complete(true);
+        }
+        runLoadUntil(() -> replicas.get(2).getStatus().state() == LogStatus.State.SERVING);
+    }
+
     private NetworkEmulation startReplica(List<InetSocketAddress> addresses, long bytesPerSecond) {
+        return startReplica(addresses, bytesPerSecond, 256L << 20, new ExecutionListener() {});
+    }
+
+    private NetworkEmulation startReplica(
+            List<InetSocketAddress> addresses, long bytesPerSecond, long maxQueuedBytes, ExecutionListener listener) {
         int index = replicas.size();
         var options = new ReplicaOptions(clusterId, addresses.size(), index, directory.resolve("replica-" + index));
         var emulation = new NetworkEmulation(new int[addresses.size()][addresses.size()]);
@@ -99,10 +129,10 @@ class SlowLaggardTest {
         Replica.initializeDataDirectory(options);
         replicas.add(Replica.start(
                 options,
-                options.createCoreConfig(new HeapBudget(HEAP_BYTES / 8, HEAP_BYTES / 4, 256L << 20, HEAP_BYTES / 2, 0)),
+                options.createCoreConfig(new HeapBudget(HEAP_BYTES / 8, HEAP_BYTES / 4, maxQueuedBytes, HEAP_BYTES / 2, 0)),
                 state,
                 Transports.createEmulated(new TransportOptions(clusterId, 0, index, addresses), emulation),
-                new ExecutionListener() {}));
+                listener));
         return emulation;
     }
 

@@ -5,7 +5,6 @@ import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.model.StageDelay;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,40 +32,24 @@ final class ExecutorStage implements Stage<QueuedInputs> {
     private final Environment environment;
     private final Executor executor;
     private final AtomicLong backlogBytes;
-    private final long maxRestoreBacklogBytes;
-    private final AtomicInteger pendingRestoreCount = new AtomicInteger();
-    private final AtomicLong restoreBacklogBytes = new AtomicLong();
     private final MonitoredStage<QueuedInputs> queue;
     private final UtilizationMeter utilization = new UtilizationMeter();
     private long captureStartedAt;
 
-    /** @param maxRestoreBacklogBytes what may wait for a restore without counting towards {@code backlogBytes} */
-    ExecutorStage(Environment environment, Executor executor, AtomicLong backlogBytes, long maxRestoreBacklogBytes) {
-        this.maxRestoreBacklogBytes = maxRestoreBacklogBytes;
+    /** @param backlogBytes counts the proposals that wait for this stage */
+    ExecutorStage(Environment environment, Executor executor, AtomicLong backlogBytes) {
         this.environment = environment;
         this.executor = executor;
         this.backlogBytes = backlogBytes;
         queue = new MonitoredStage<>(environment, this);
     }
 
-    /**
-     * A large state takes seconds to restore. The instance store holds the proposals meanwhile anyway, and dropping messages
-     * would open a gap that needs the next snapshot.
-     */
     void addInputs(List<ExecutorInput> inputs) {
-        if (inputs.isEmpty()) {
-            return;
+        if (!inputs.isEmpty()) {
+            long byteCount = countProposalBytes(inputs);
+            backlogBytes.addAndGet(byteCount);
+            queue.add(new QueuedInputs(inputs, byteCount));
         }
-        long byteCount = countProposalBytes(inputs);
-        if (hasRestore(inputs)) {
-            pendingRestoreCount.incrementAndGet();
-            restoreBacklogBytes.set(0);
-        } else if (pendingRestoreCount.get() > 0
-                && restoreBacklogBytes.addAndGet(byteCount) <= maxRestoreBacklogBytes) {
-            byteCount = 0;
-        }
-        backlogBytes.addAndGet(byteCount);
-        queue.add(new QueuedInputs(inputs, byteCount));
     }
 
     /** Causes a step without any input. */
@@ -109,8 +92,7 @@ final class ExecutorStage implements Stage<QueuedInputs> {
         for (QueuedInputs item : items) {
             item.inputs().forEach(executor::addInput);
             backlogBytes.addAndGet(-item.backlogBytes());
-            if (pendingRestoreCount.get() > 0 && hasRestore(item.inputs())) {
-                pendingRestoreCount.decrementAndGet();
+            if (hasRestore(item.inputs())) {
                 logRestore(environment.readMonotonicMicros() - startedAt);
             }
         }

@@ -48,6 +48,7 @@ public final class Pipeline implements CommandLog {
             ExecutionListener listener) {
         this.environment = environment;
         var backlogBytes = new AtomicLong();
+        var executorBacklogBytes = new AtomicLong();
         var snapshotPacer = new SnapshotPacer(new Ticker() {
             @Override
             public long read() {
@@ -60,6 +61,7 @@ public final class Pipeline implements CommandLog {
                 core,
                 this::measureStageDelay,
                 backlogBytes,
+                executorBacklogBytes,
                 config.heap().maxQueuedBytes(),
                 this::onOutput);
         log = new LogStage(environment, store, snapshotPacer, backlogBytes, this::onOutputDurable);
@@ -68,7 +70,7 @@ public final class Pipeline implements CommandLog {
                 core.getConfig(), stateMachine, listener, this::onExecutorOutput, environment.createExecutorHelpers());
         coreExecutor.setStoredThrough(protocol.getStatus().metrics().getOrDefault(Metric.DECIDED_WATERMARK_MICROS, 0L));
         executor = new ExecutorStage(
-                environment, coreExecutor, backlogBytes, config.heap().maxStoreBytes());
+                environment, coreExecutor, executorBacklogBytes);
         // Only a peer's or a final snapshot is urgent. A congested disk also ends SERVING, and large steps would
         // prolong that.
         snapshots = environment.scheduleStage(new SnapshotStage(

@@ -42,6 +42,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private final Environment environment;
     private final Supplier<StageDelay> stageDelay;
     private final AtomicLong backlogBytes;
+    private final AtomicLong executorBacklogBytes;
     private final long maxBacklogBytes;
     private final Consumer<Output> onOutput;
     private final StatusPublisher publisher;
@@ -51,6 +52,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private final MonitoredStage<Input> queue;
     private volatile long overloadCutoffMillis = Long.MAX_VALUE;
     private volatile long credits;
+    private volatile boolean isStoreFull;
     private volatile long hedgingDelayMicros;
     private volatile SnapshotPriority snapshotPriority = SnapshotPriority.BACKGROUND;
     private volatile long clusterOffsetMicros;
@@ -74,12 +76,14 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
             ReplicaCore core,
             Supplier<StageDelay> stageDelay,
             AtomicLong backlogBytes,
+            AtomicLong executorBacklogBytes,
             long maxBacklogBytes,
             Consumer<Output> onOutput) {
         this.environment = environment;
         this.core = core;
         this.stageDelay = stageDelay;
         this.backlogBytes = backlogBytes;
+        this.executorBacklogBytes = executorBacklogBytes;
         this.maxBacklogBytes = maxBacklogBytes;
         this.onOutput = onOutput;
         advanceTime(ClockReading.readClocks(environment));
@@ -256,6 +260,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         long now = environment.readMonotonicMicros();
         overloadCutoffMillis = core.getOverloadCutoffMillis();
         credits = core.getCredits();
+        isStoreFull = core.isStoreFull();
         criticalPeers = core.getCriticalPeers();
         hedgingDelayMicros = core.getHedgingDelayMicros();
         clusterOffsetMicros = core.getClusterOffsetMicros();
@@ -302,8 +307,9 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         }
     }
 
+    /** The instance store holds the executor's backlog anyway. While that has room, a replica that catches up keeps voting. */
     private boolean offerInput(Input input) {
-        if (backlogBytes.get() > maxBacklogBytes) {
+        if (backlogBytes.get() + (isStoreFull ? executorBacklogBytes.get() : 0) > maxBacklogBytes) {
             return false;
         }
         backlogBytes.addAndGet(input.byteCount);
