@@ -2,14 +2,13 @@ package io.seatlog.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seatlog.command.Results;
 import io.seatlog.command.Batch;
-import java.util.concurrent.CompletableFuture;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
+import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.model.HeapBudget;
 import io.seatlog.transport.NetworkEmulation;
@@ -25,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -129,7 +129,8 @@ class SlowLaggardTest {
         Replica.initializeDataDirectory(options);
         replicas.add(Replica.start(
                 options,
-                options.createCoreConfig(new HeapBudget(HEAP_BYTES / 8, HEAP_BYTES / 4, maxQueuedBytes, HEAP_BYTES / 2, 0)),
+                options.createCoreConfig(
+                        new HeapBudget(HEAP_BYTES / 8, HEAP_BYTES / 4, maxQueuedBytes, HEAP_BYTES / 2, 0)),
                 state,
                 Transports.createEmulated(new TransportOptions(clusterId, 0, index, addresses), emulation),
                 listener));

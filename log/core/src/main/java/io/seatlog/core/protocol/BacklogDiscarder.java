@@ -6,7 +6,7 @@ import io.seatlog.core.protocol.liveness.Peer;
 import io.seatlog.core.protocol.store.InstanceStore;
 
 /**
- * Frees a full laggard's reserve without a snapshot, by dropping the instances that more than f peers have executed and truncated.
+ * Drops the instances that more than f peers have executed and truncated, to free a full laggard's reserve, or during a long transfer.
  * The laggard then votes as after a snapshot, but executes nothing until it has one. See journal/discarded-backlog.md.
  */
 final class BacklogDiscarder {
@@ -21,7 +21,7 @@ final class BacklogDiscarder {
     }
 
     void runChecks() {
-        if (!parts.backlogLimit.isReserveInUse() || parts.compaction.isDiscardUnsaved()) {
+        if (!(parts.backlogLimit.isReserveInUse() || hasUselessBacklog()) || parts.compaction.isDiscardUnsaved()) {
             return;
         }
         long through = findDiscardableThrough();
@@ -38,6 +38,12 @@ final class BacklogDiscarder {
             parts.submissions.expireFlights(Long.MAX_VALUE);
             parts.counters.add(Metric.DISCARDED_BACKLOGS_TOTAL, 1);
         }
+    }
+
+    /** The peers' own retention cannot be discarded yet. */
+    private boolean hasUselessBacklog() {
+        return parts.snapshotFetcher.isPreliminary()
+                && parts.store.getRetainedBytes() > parts.config.heap().retentionBytes() / 2 * 3;
     }
 
     /** With fewer copies of the state, f lost disks could lose a command. */

@@ -6,6 +6,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.chunk.Chunk;
 import io.seatlog.core.checkpoint.RecordLog;
+import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.testing.HistoryStateMachine.Execution;
@@ -132,6 +133,29 @@ class IncrementalCheckpointTest extends Scenario {
         assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isOne();
         assertThat(getReplica(R4).readSavedCheckpoint().checkpoint().getWatermark())
                 .isGreaterThan(startMicros + 20 * SECOND);
+        assertEqualStates(R4);
+    }
+
+    @Test
+    void neitherSideKeepsTheInstancesOfARoundThatWillNotBeInstalled() {
+        enlargeStores();
+        restartWithEmptyDisk(R4);
+        long startMicros = cluster.getTime();
+        for (int step = 0; cluster.getTime() - startMicros < 30 * SECOND; step++) {
+            submitRequest(R0, new Request("large" + step, cluster.getTime(), 20_000, drawKeys(1)));
+            runLoad(4 * COMMAND_INTERVAL, IncrementalCheckpointTest::isPack);
+            deliverOnePack();
+        }
+
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES)).isGreaterThan(STATE_BYTES / 2);
+        // The transfer has outlasted 350 commands with 1 MB.
+        assertThat(cluster.replicas).allMatch(replica -> replica.getMetric(Metric.RETAINED_BYTES) < 200_000);
+        assertThat(getReplica(R4).listRecords(Payload.class)).hasSizeLessThan(120);
+        long receivedBytes = deliveredBytes;
+        restartReplicas(R4);
+        runSlowTransfer(Long.MAX_VALUE);
+        // A new start would fetch the images and the deltas, which have 12 MB.
+        assertThat(deliveredBytes - receivedBytes).isLessThan(STATE_BYTES * 3 / 4);
         assertEqualStates(R4);
     }
 

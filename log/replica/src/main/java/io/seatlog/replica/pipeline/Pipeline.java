@@ -69,8 +69,7 @@ public final class Pipeline implements CommandLog {
         var coreExecutor = new Executor(
                 core.getConfig(), stateMachine, listener, this::onExecutorOutput, environment.createExecutorHelpers());
         coreExecutor.setStoredThrough(protocol.getStatus().metrics().getOrDefault(Metric.DECIDED_WATERMARK_MICROS, 0L));
-        executor = new ExecutorStage(
-                environment, coreExecutor, executorBacklogBytes);
+        executor = new ExecutorStage(environment, coreExecutor, executorBacklogBytes);
         // Only a peer's or a final snapshot is urgent. A congested disk also ends SERVING, and large steps would
         // prolong that.
         snapshots = environment.scheduleStage(new SnapshotStage(

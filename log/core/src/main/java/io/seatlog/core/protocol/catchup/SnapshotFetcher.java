@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -100,10 +99,10 @@ public final class SnapshotFetcher {
     private long snapshotId;
     private int pieceCount;
     private int partCount;
-    /** The index of the first part without records, or Integer.MAX_VALUE once that has been requested. */
-    private int firstTablePart = Integer.MAX_VALUE;
+    /** The index of the first part without records. */
+    private int firstTablePart;
 
-    private boolean skipsTable;
+    private boolean isPreliminary;
     private int receivedPartCount;
 
     /** Null until the manifest has been compared with the stored chunks. */
@@ -121,8 +120,8 @@ public final class SnapshotFetcher {
     private long previousMissingBytes = Long.MAX_VALUE;
     private boolean isMostlyRecords;
 
-    /** The duration of the last transfer if it was complete but not installed, or Long.MAX_VALUE. */
-    private long skippedDuration = Long.MAX_VALUE;
+    /** The {@link #missingBytes} of the last complete transfer if that was preliminary, or Long.MAX_VALUE. */
+    private long preliminaryBytes = Long.MAX_VALUE;
 
     private long committedAt;
     private long startedAt;
@@ -160,9 +159,14 @@ public final class SnapshotFetcher {
         return source >= 0 || isInstalling;
     }
 
-    /** Returns the watermark of the snapshot that is arriving or being installed, or 0. */
+    /** Returns the watermark of the snapshot that is arriving or being installed, or 0. A preliminary one has none. */
     public long getWatermark() {
-        return isActive() ? watermark : 0;
+        return isActive() && !isPreliminary ? watermark : 0;
+    }
+
+    /** Whether this transfer has taken so long that another round follows instead of an installation. It needs no instances. */
+    public boolean isPreliminary() {
+        return isPreliminary;
     }
 
     /** Returns what has been received of the snapshot that is arriving or being installed, or 0. */
@@ -172,7 +176,7 @@ public final class SnapshotFetcher {
 
     /** Whether each transfer leaves less for the next. Only records last, since the deduplication table keeps expiring. */
     boolean isConverging() {
-        return isMostlyRecords && missingBytes < previousMissingBytes;
+        return isPreliminary || (isMostlyRecords && missingBytes < previousMissingBytes);
     }
 
     long countRemainingBytes() {
@@ -207,7 +211,7 @@ public final class SnapshotFetcher {
 
     /** Ends a transfer whose source no longer has the instances above {@code after}, which must follow the snapshot. */
     void cancelIfSourceTruncated(long after) {
-        if (plan != null && detector.getPeer(source).truncatedThrough > after) {
+        if (plan != null && !isPreliminary && detector.getPeer(source).truncatedThrough > after) {
             endTransfer();
         }
     }
@@ -230,8 +234,6 @@ public final class SnapshotFetcher {
                 .orElseThrow()
                 .index;
         snapshotId = 0;
-        firstTablePart = Integer.MAX_VALUE;
-        skipsTable = false;
         receivedPartCount = 0;
         packBytes = 0;
         receivedBytes = 0;
@@ -310,28 +312,36 @@ public final class SnapshotFetcher {
             addManifestPiece(part);
         } else {
             storePack(part.data());
+            markIfPreliminary(plan);
         }
         fillWindow();
         if (plan == null || !requestTimes.isEmpty() || !missingParts.isEmpty()) {
             return null;
         }
         Checkpoint checkpoint = plan.withHeader(plan.header().recordTransfer(source));
+        isInstalling = !isPreliminary;
+        preliminaryBytes = isInstalling ? Long.MAX_VALUE : missingBytes;
         endTransfer();
         failureTimes.clear();
         timeoutFactor = 1;
         timedOutMask = 0;
-        isInstalling = !skipsTable && !needsAnotherRound(checkpoint);
-        skippedDuration = isInstalling ? Long.MAX_VALUE : progressAt - startedAt;
         return isInstalling ? checkpoint : null;
     }
 
-    /** Each round must be shorter by a third, so that the rounds end. A small table shows that few commands are missing. */
-    private boolean needsAnotherRound(Checkpoint checkpoint) {
-        long duration = progressAt - startedAt;
-        return isMostlyRecords
-                && Chunk.sumBytes(checkpoint.parts()) > heap.maxSavedTableBytes()
-                && duration > MAX_INSTALLED_AGE
-                && duration < skippedDuration / 3 * 2;
+    /**
+     * Each round must be smaller by a third, so that the rounds end. A small table shows that few commands are missing. Most of the
+     * table expires before the next round ends, so only a round that may be installed fetches it.
+     */
+    private void markIfPreliminary(Checkpoint checkpoint) {
+        if (!isPreliminary
+                && isMostlyRecords
+                && progressAt - startedAt > MAX_INSTALLED_AGE
+                && missingParts.previousSetBit(firstTablePart - 1) >= 0
+                && missingBytes < preliminaryBytes / 3 * 2
+                && Chunk.sumBytes(checkpoint.parts()) > heap.maxSavedTableBytes()) {
+            isPreliminary = true;
+            missingParts.clear(Math.min(firstTablePart, partCount - 1), partCount - 1);
+        }
     }
 
     public void onDownloadPlanned(CheckpointEvent.DownloadPlanned planned) {
@@ -395,23 +405,9 @@ public final class SnapshotFetcher {
         for (int index = missingParts.nextSetBit(0);
                 index >= 0 && requestTimes.size() < window && unwrittenBytes < windowBytes;
                 index = missingParts.nextSetBit(index)) {
-            if (index >= firstTablePart) {
-                index = skipExpiringTable(index);
-            }
             missingParts.clear(index);
             requestPart(index);
         }
-    }
-
-    /** Most of the table expires before the next round ends, so only a round that may be installed fetches it. Returns the next part. */
-    private int skipExpiringTable(int index) {
-        firstTablePart = Integer.MAX_VALUE;
-        skipsTable = needsAnotherRound(Objects.requireNonNull(plan));
-        if (!skipsTable) {
-            return index;
-        }
-        missingParts.clear(index, partCount - 1);
-        return partCount - 1;
     }
 
     public void finishInstallation() {
@@ -483,6 +479,7 @@ public final class SnapshotFetcher {
     private void endTransfer() {
         source = -1;
         plan = null;
+        isPreliminary = false;
         manifestPieces.clear();
         missingParts.clear();
         requestTimes.clear();

@@ -11,6 +11,7 @@ import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.Peer;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.BitSet;
@@ -170,9 +171,16 @@ public final class SnapshotSender {
                 .values()
                 .removeIf(transfer -> transfer.content == null && now - transfer.advancedAt > TRANSFER_LIFETIME);
         waitingWatermark = waitingPeers.isEmpty() ? currentWatermark : waitingWatermark;
-        return transfers.values().stream()
-                .mapToLong(transfer -> transfer.watermark)
+        // A peer that has discarded the first of those instances needs a later checkpoint anyway.
+        return transfers.entrySet().stream()
+                .filter(entry -> !hasDiscardedAbove(entry.getKey(), entry.getValue().watermark))
+                .mapToLong(entry -> entry.getValue().watermark)
                 .reduce(waitingPeers.isEmpty() ? Long.MAX_VALUE : waitingWatermark, Math::min);
+    }
+
+    private boolean hasDiscardedAbove(int peerIndex, long watermark) {
+        Peer peer = detector.getPeer(peerIndex);
+        return peer.hasDiscardedInstances() && peer.truncatedThrough > watermark - Proposal.STALENESS_BOUND_MICROS;
     }
 
     private boolean canContinue(Transfer transfer) {
