@@ -211,7 +211,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         tables.events.finishRestore();
         tables.reservations.restoreReservations(tables.events);
         cleaner.restartCleanup();
-        tables.ownerTimes.clearTimes();
+        tables.clearOwners();
         IndexRebuilder.rebuildIndexes(tables, lanes.getFirst());
         synchronized (this) {
             isRestoring = false;

@@ -1,5 +1,6 @@
 package io.seatlog.catalog.state;
 
+import java.util.concurrent.atomic.LongAdder;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.command.RecordTable;
@@ -14,7 +15,12 @@ final class CatalogTables {
     final EventTable events;
     final CartTable carts;
     final LimitCounts counts;
-    final OwnerTimes ownerTimes = new OwnerTimes();
+    
+    /** The latest deadline of each owner's credited carts, with a parity bit. An entry goes with its cart, below the watermark. */
+    final SparseOwnerMap<Long> ownerTimes = new SparseOwnerMap<>();
+
+    final SparseOwnerMap<HeldCharges.Index> chargeIndexes = new SparseOwnerMap<>();
+    final LongAdder chargeIndexBytes = new LongAdder();
     final Reservations reservations = new Reservations();
     private TableSizes sizes;
     private volatile int shardMask;
@@ -64,7 +70,14 @@ final class CatalogTables {
     }
 
     long getAllocatedBytes() {
-        return carts.getAllocatedBytes() + events.getAllocatedBytes() + counts.getAllocatedBytes();
+        return carts.getAllocatedBytes() + events.getAllocatedBytes() + counts.getAllocatedBytes() + chargeIndexBytes.sum();
+    }
+
+    /** Clears what follows from the owners' held carts. */
+    void clearOwners() {
+        ownerTimes.clearValues();
+        chargeIndexes.clearValues();
+        chargeIndexBytes.reset();
     }
 
     /** @param command null after its end */

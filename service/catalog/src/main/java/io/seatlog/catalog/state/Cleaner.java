@@ -92,10 +92,11 @@ final class Cleaner {
                 tables.events.changes.markEvent(event);
             }
         }
-        tables.carts.deleteCart(cart);
+        
         if (cart.state == CartState.HELD) {
             limits.dropHold(cart);
             occupancy.reclaimCart(cart);
-        }
+}
+ tables.carts.deleteCart(cart);
     }
 }

@@ -159,8 +159,8 @@ final class IndexRebuilder {
                 for (int index = 0; index < cart.itemCount; index++) {
                     lane.occupancy.restoreItem(cart, index);
                 }
-                lane.limits.restoreHold(cart);
                 store.heldByOwner.addCart(cart.owner, cart.cartId, slot);
+ lane.limits.restoreHold(cart);
             }
             if (cart.state == CartState.RELEASED || CartItems.hasExpiredItem(tables.events, cart)) {
                 lane.writer.removalQueue.addCart(cart);

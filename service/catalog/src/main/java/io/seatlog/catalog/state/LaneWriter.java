@@ -1,5 +1,6 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.state.CartCells.FreeSlots;
 
 /**
@@ -8,6 +9,7 @@ import io.seatlog.catalog.state.CartCells.FreeSlots;
  */
 final class LaneWriter {
     final RemovalQueue removalQueue = new RemovalQueue();
+ final HeldCharges heldCharges;
 
     private final CatalogTables tables;
 
@@ -23,6 +25,7 @@ final class LaneWriter {
     LaneWriter(CatalogTables tables, boolean hasOwnSlots) {
         this.tables = tables;
         this.hasOwnSlots = hasOwnSlots;
+ heldCharges = new HeldCharges(tables);
     }
 
     /** Takes all slots that the next commands can need, so that no cart's slot depends on the timing of the lanes. */
@@ -38,14 +41,22 @@ final class LaneWriter {
     }
 
     void saveCart(Cart cart) {
-        tables.carts.store.storeCart(cart, getFreeSlots());
+        if (cart.slot != 0) {
+ heldCharges.removeCart(cart);
+}
+ tables.carts.store.storeCart(cart, getFreeSlots());
+ if (cart.state == CartState.HELD) {
+ heldCharges.addCart(cart);
+}
         changedCarts.pushValue(cart.slot);
     }
 
     /** Needs only the owner's key. */
     void creditCart(Cart cart) {
-        cart.isCredited = true;
-        tables.carts.store.cells.storeCredit(cart);
+        heldCharges.removeCart(cart);
+ cart.isCredited = true;
+ tables.carts.store.cells.storeCredit(cart);
+ heldCharges.addCart(cart);
         changedCarts.pushValue(cart.slot);
     }
 

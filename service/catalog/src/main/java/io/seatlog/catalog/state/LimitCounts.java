@@ -54,7 +54,11 @@ final class LimitCounts implements RecordTable {
         return getBoughtCount(value) + getHeldCount(value);
     }
 
-    private long findValue(long owner, int groupSlot) {
+    int getHeldCount(long owner, int groupSlot) {
+ return getHeldCount(findValue(owner, groupSlot));
+}
+
+ private long findValue(long owner, int groupSlot) {
         long[] segment = segments[getSegmentIndex(owner)];
         return Parity.getLong(segment, findPosition(segment, owner, groupSlot) + 1);
     }

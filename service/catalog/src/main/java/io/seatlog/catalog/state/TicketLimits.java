@@ -1,5 +1,6 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.catalog.state.HeldCharges.Charge;
 import io.seatlog.catalog.CartState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,12 +15,6 @@ import java.util.List;
  * credited in the order of their deadlines, and no more than needed: those that a cleanup may have dropped come first.
  */
 final class TicketLimits {
-    private record ExpiredHold(long deadlineMs, long cartId, long createdAtMs, int slot) {}
-
-    private static final Comparator<ExpiredHold> CREDIT_ORDER = Comparator.comparingLong(ExpiredHold::deadlineMs)
-            .thenComparingLong(ExpiredHold::cartId)
-            .thenComparingLong(ExpiredHold::createdAtMs);
-
     private final CatalogTables tables;
     private final LaneWriter writer;
     private final Cart otherCart = new Cart();
@@ -40,21 +35,30 @@ final class TicketLimits {
     /** Returns the least effective time of the owner's commands. */
     long getOwnerTimeMs(long owner) {
         tables.reportOwnerAccess(owner);
-        return tables.ownerTimes.getTimeMs(owner);
+        Long time = tables.ownerTimes.findValue(owner);
+        return time == null ? 0 : Parity.decodeLong(time);
+    }
+
+    private void raiseOwnerTime(Cart creditedCart) {
+        if (creditedCart.deadlineMs > getOwnerTimeMs(creditedCart.owner)) {
+            tables.ownerTimes.putValue(creditedCart.owner, Parity.encodeLong(creditedCart.deadlineMs));
+        }
     }
 
     void restoreHold(Cart cart) {
         if (cart.isCredited) {
-            tables.ownerTimes.raiseTime(cart.owner, cart.deadlineMs);
-        }
-        chargeCart(cart, 1);
+            raiseOwnerTime(cart);
+}
+ chargeCart(cart, 1);
+ writer.heldCharges.addCart(cart);
     }
 
     void dropHold(Cart cart) {
         if (cart.isCredited) {
-            tables.ownerTimes.removeTime(cart.owner, cart.deadlineMs);
-        }
-        chargeCart(cart, -1);
+            tables.ownerTimes.removeValue(cart.owner, Parity.encodeLong(cart.deadlineMs));
+}
+ chargeCart(cart, -1);
+ writer.heldCharges.removeCart(cart);
     }
 
     void clearDemand() {
@@ -88,9 +92,9 @@ final class TicketLimits {
             int excess = computeExcess(owner, index);
             if (excess > 0) {
                 needsCredit = true;
-                for (ExpiredHold hold : listExpiredHolds(owner, nowMs)) {
-                    excess -= loadCharge(hold, groupSlots[index]);
-                }
+                for (Charge charge : listExpiredCharges(owner, index, nowMs)) {
+ excess -= charge.seatCount();
+}
                 if (excess > 0) {
                     return groupSlots[index];
                 }
@@ -102,14 +106,11 @@ final class TicketLimits {
     /** Credits the expired holds that a demand needs which {@link #findExceededGroup} has accepted. */
     void creditExpiredHolds(long owner, long nowMs) {
         for (int index = 0; needsCredit && index < groupCount; index++) {
-            if (computeExcess(owner, index) > 0) {
-                for (ExpiredHold hold : listExpiredHolds(owner, nowMs)) {
-                    if (computeExcess(owner, index) > 0 && loadCharge(hold, groupSlots[index]) > 0) {
-                        chargeCart(otherCart, -1);
-                        tables.ownerTimes.raiseTime(owner, otherCart.deadlineMs);
-                        writer.creditCart(otherCart);
-                    }
-                }
+            for (Charge charge : listExpiredCharges(owner, index, nowMs)) {
+                tables.carts.store.loadCart(charge.cartSlot(), otherCart);
+                chargeCart(otherCart, -1);
+                raiseOwnerTime(otherCart);
+                writer.creditCart(otherCart);
             }
         }
     }
@@ -121,29 +122,12 @@ final class TicketLimits {
                 - tables.groups.getTicketLimit(groupSlots[index]);
     }
 
-    private List<ExpiredHold> listExpiredHolds(long owner, long nowMs) {
-        List<ExpiredHold> holds = new ArrayList<>();
-        CartStore store = tables.carts.store;
-        store.heldByOwner.visitCarts(owner, 0, slot -> {
-            store.loadCart(slot, otherCart);
-            if (otherCart.deadlineMs <= nowMs && !otherCart.isCredited) {
-                holds.add(new ExpiredHold(otherCart.deadlineMs, otherCart.cartId, otherCart.createdAtMs, slot));
-            }
-            return true;
-        });
-        holds.sort(CREDIT_ORDER);
-        return holds;
-    }
-
-    /** Loads {@link #otherCart}, and returns its seats in a group. */
-    private int loadCharge(ExpiredHold hold, int groupSlot) {
-        tables.carts.store.loadCart(hold.slot(), otherCart);
-        int seatCount = 0;
-        for (int index = 0; index < otherCart.itemCount; index++) {
-            long item = otherCart.items[index];
-            seatCount += tables.events.peekItemEvent(item).getGroupSlot() == groupSlot ? PackedItem.getCount(item) : 0;
-        }
-        return seatCount;
+    /** Returns the holds to credit for the excess of the demand at {@code index}. They may not suffice. */
+    private List<Charge> listExpiredCharges(long owner, int index, long nowMs) {
+        int excess = computeExcess(owner, index);
+        return excess <= 0 || excess > tables.counts.getHeldCount(owner, groupSlots[index])
+                ? List.of()
+                : writer.heldCharges.listExpiredCharges(owner, groupSlots[index], nowMs, excess);
     }
 
     /** Adds a cart to its owner's counts, or subtracts it with a {@code sign} of -1. */

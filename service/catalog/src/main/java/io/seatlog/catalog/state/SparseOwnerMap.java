@@ -1,0 +1,50 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.catalog.CatalogKeys;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A value for each of a few owners. Lanes may use it concurrently for different owners. */
+final class SparseOwnerMap<V> {
+    private static final int GROUP_COUNT = 1 << 12;
+
+    private final Map<Long, V> values = new ConcurrentHashMap<>();
+
+    /** The number of entries per group of owners, with parity bits. It saves most lookups. */
+    private int[] entryCounts = new int[1];
+
+    @Nullable
+    V findValue(long owner) {
+        int[] counts = entryCounts;
+        return Parity.decodeInt(counts[CatalogKeys.hashId(owner) & (counts.length - 1)]) == 0
+                ? null
+                : values.get(owner);
+    }
+
+    synchronized void putValue(long owner, V value) {
+        if (values.put(owner, value) == null) {
+            addEntryCount(owner, 1);
+        }
+    }
+
+    /** Removes the owner's entry if it equals {@code value}. */
+    synchronized void removeValue(long owner, V value) {
+        if (values.remove(owner, value)) {
+            addEntryCount(owner, -1);
+        }
+    }
+
+    private void addEntryCount(long owner, int difference) {
+        if (entryCounts.length < GROUP_COUNT) {
+            entryCounts = new int[GROUP_COUNT];
+        }
+        int index = CatalogKeys.hashId(owner) & (GROUP_COUNT - 1);
+        entryCounts[index] = Parity.encodeInt(Parity.decodeInt(entryCounts[index]) + difference);
+    }
+
+    synchronized void clearValues() {
+        values.clear();
+        entryCounts = new int[1];
+    }
+}
