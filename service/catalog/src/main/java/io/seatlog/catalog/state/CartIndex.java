@@ -52,7 +52,11 @@ final class CartIndex {
         return hash & (segments.length - 1);
     }
 
-    private static int getHash(long entry) {
+    static long createEntry(int hash, int slot) {
+ return (long) hash << SLOT_BITS | slot;
+}
+
+ static int getHash(long entry) {
         return (int) (entry >>> SLOT_BITS);
     }
 
@@ -81,6 +85,14 @@ final class CartIndex {
         }
     }
 
+    boolean containsEntry(int hash, int slot) {
+        long match = findMatch(hash, 0);
+        while (match != 0 && getSlot(match) != slot) {
+            match = findMatch(hash, match);
+        }
+        return match != 0;
+    }
+
     void addEntry(int hash, int slot) {
         int segmentIndex = getSegmentIndex(hash);
         long[] segment = segments[segmentIndex];
@@ -88,7 +100,7 @@ final class CartIndex {
             segment = growSegment(segmentIndex);
         }
         Parity.addLong(segment, 0, 1);
-        Parity.setLong(segment, 1 + findPosition(segment, hash, 0), (long) hash << SLOT_BITS | slot);
+        Parity.setLong(segment, 1 + findPosition(segment, hash, 0), createEntry(hash, slot));
     }
 
     /** Returns the position of {@code entry}, which must exist unless it is 0. */
@@ -122,7 +134,7 @@ final class CartIndex {
     void removeEntry(int hash, int slot) {
         long[] segment = segments[getSegmentIndex(hash)];
         int mask = segment.length - 2;
-        int gap = findPosition(segment, hash, (long) hash << SLOT_BITS | slot);
+        int gap = findPosition(segment, hash, createEntry(hash, slot));
         for (int next = (gap + 1) & mask; segment[1 + next] != 0; next = (next + 1) & mask) {
             int home = Segments.computeHome(getHash(Parity.getLong(segment, 1 + next)), mask + 1);
             // Without a branch: the word at the gap is overwritten again if the entry stays.

@@ -89,13 +89,13 @@ final class CartStore {
     }
 
     /** Removes a cart that was just loaded. */
-    void removeCart(Cart cart) {
+    void removeCart(Cart cart, FreeSlots slots) {
         cartsById.removeEntry(CatalogKeys.hashId(cart.cartId), cart.slot);
         OwnerIndex index = getOwnerIndex(cart.state);
         if (index != null) {
             index.removeCart(cart.owner, cart.cartId, cart.slot);
         }
-        cells.freeCart(cart.slot, freeSlots);
+        cells.freeCart(cart.slot, slots);
     }
 
     private @Nullable OwnerIndex getOwnerIndex(CartState state) {
@@ -103,14 +103,12 @@ final class CartStore {
     }
 
     /** Loads what {@link #removeCart} needs for the first {@code count} of {@code slots}. */
-    long loadRemovals(int[] slots, int count) {
-        long sum = cells.loadCells(slots, count);
-        int[] hashes = new int[count];
+    long loadRemovals(int[] hashes, int[] slots, int count) {
+        long sum = cells.loadCells(slots, count) + cartsById.loadEntries(hashes, count);
         for (int index = 0; index < count; index++) {
-            hashes[index] = CatalogKeys.hashId(cells.loadCell(slots[index]));
             sum += cells.loadExtension(slots[index]);
         }
-        return sum + cartsById.loadEntries(hashes, count);
+        return sum;
     }
 
     void clearCarts() {

@@ -49,8 +49,8 @@ final class CartTable implements RecordTable {
         marks.markSlot(slot);
     }
 
-    void deleteCart(Cart deletedCart) {
-        store.removeCart(deletedCart);
+    void deleteCart(Cart deletedCart, CartCells.FreeSlots freeSlots) {
+ store.removeCart(deletedCart, freeSlots);
         tombstones.pushValue(deletedCart.cartId);
         tombstones.pushValue(deletedCart.createdAtMs);
     }

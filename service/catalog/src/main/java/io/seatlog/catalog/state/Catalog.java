@@ -123,14 +123,22 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         commands.getWindows().forEach(this::executeWindow);
     }
 
-    private synchronized void executeWindow(LaneWork[] window) {
-        for (int index = 0; index < window.length; index++) {
-            lanes.get(index).writer.reserveSlots(window[index].cellCount, window[index].extensionCount);
+    private synchronized void executeWindow(Window window) {
+        List<LaneWork> works = window.lanes();
+        for (int index = 0; index < works.size(); index++) {
+            lanes.get(index).writer.reserveSlots(works.get(index).cellCount, works.get(index).extensionCount);
         }
-        laneRunner.runLanes(window.length, index -> lanes.get(index).executeWork(window[index]));
-        for (int index = 0; index < window.length; index++) {
+        laneRunner.runLanes(works.size() > 1 ? works.size() + 1 : 1, index -> {
+            if (index < works.size()) {
+                lanes.get(index).executeWork(works.get(index));
+            } else {
+                cleaner.removeCartsBeside(window);
+            }
+        });
+        for (int index = 0; index < works.size(); index++) {
             lanes.get(index).writer.publishChanges();
         }
+        cleaner.remover.publishChanges();
         changes.endStep();
     }
 

@@ -16,6 +16,13 @@ final class Cleaner {
 
     private static final long COUNT_PARTITION_INTERVAL_MS = 100;
 
+    /** While windows have lanes this often, due carts wait for the next one, up to {@link #MAX_WAITING_CARTS}. */
+    private static final long MAX_WINDOW_INTERVAL_MS = 50;
+
+    private static final int MAX_WAITING_CARTS = 2_048;
+
+    final ReleasedCartRemover remover;
+
     private final CatalogTables tables;
     private final Occupancy occupancy;
     private final TicketLimits limits;
@@ -23,13 +30,16 @@ final class Cleaner {
     private final Cart cart = new Cart();
     private final Prefetching prefetching = new Prefetching();
     private final int[] slots = new int[Prefetching.WINDOW_SIZE];
-    private long lastWatermarkMs;
+    private final int[] hashes = new int[Prefetching.WINDOW_SIZE];
+ private long lastWatermarkMs;
+ private long nextWindowDeadlineMs;
     private int sweptSlot;
     private int countPartition;
     private int remainingCountPartitions;
 
     Cleaner(CatalogTables tables, List<Lane> lanes) {
         this.tables = tables;
+ remover = new ReleasedCartRemover(tables.carts);
         occupancy = lanes.getFirst().occupancy;
         limits = lanes.getFirst().limits;
         queues = lanes.stream().map(lane -> lane.writer.removalQueue).toList();
@@ -42,15 +52,30 @@ final class Cleaner {
 
     void restartCleanup() {
         queues.forEach(RemovalQueue::clearSlots);
+ remover.dueEntries.clearValues();
+ remover.deferredEntries.clearValues();
         scheduleCountRemoval();
         sweptSlot = 0;
     }
 
+    /** Runs beside the lanes of {@code window}. */
+    void removeCartsBeside(Window window) {
+        nextWindowDeadlineMs = lastWatermarkMs + MAX_WINDOW_INTERVAL_MS;
+        remover.removeCarts(window.countCommands(), lastWatermarkMs, window::usesCartShard);
+    }
+
     void removeRecords(long watermarkMs) {
         long elapsedMs = Math.clamp(watermarkMs - lastWatermarkMs, 0, MAX_SWEEP_MS);
-        for (RemovalQueue queue : queues) {
-            removeQueuedCarts(queue, watermarkMs, elapsedMs);
+        boolean mayWait = watermarkMs < nextWindowDeadlineMs;
+        long extraCount = mayWait ? Math.max(0, MAX_WAITING_CARTS / 2 - remover.dueEntries.getSize()) : MIN_STEP_CARTS + Math.min(MAX_STEP_CARTS, 100 * elapsedMs);
+ for (RemovalQueue queue : queues) {
+ // Removing twice as many carts as are queued keeps up with any command rate.
+            long allowance = 2 * queue.takeAddedCount()
+                    + extraCount / queues.size();
+            queue.moveDueEntries(watermarkMs, allowance, remover.dueEntries);
         }
+        removeEntries(remover.dueEntries, mayWait ? MAX_WAITING_CARTS : 0, watermarkMs);
+        removeEntries(remover.deferredEntries, 0, watermarkMs);
         int slotCount = tables.carts.store.getLastSlot();
         long sweptCount = Math.min(Math.min(slotCount, MAX_STEP_CARTS), elapsedMs * (1 + slotCount / MAX_SWEEP_MS));
         for (; sweptCount > 0; sweptCount--) {
@@ -66,13 +91,15 @@ final class Cleaner {
         lastWatermarkMs = watermarkMs;
     }
 
-    private void removeQueuedCarts(RemovalQueue queue, long watermarkMs, long elapsedMs) {
-        // Removing twice as many carts as are queued keeps up with any command rate.
-        long removalAllowance = 2 * queue.takeAddedCount()
-                + (MIN_STEP_CARTS + Math.min(MAX_STEP_CARTS, 100 * elapsedMs)) / queues.size();
-        for (int count; removalAllowance > 0 && (count = queue.pollSlots(watermarkMs, slots)) > 0; ) {
-            removalAllowance -= count;
-            prefetching.consumeSum(tables.carts.store.loadRemovals(slots, count));
+    private void removeEntries(LongStack entries, int keptCount, long watermarkMs) {
+        while (entries.getSize() > keptCount) {
+            int count = Math.min(slots.length, entries.getSize() - keptCount);
+            for (int index = 0; index < count; index++) {
+                long entry = entries.popValue();
+                hashes[index] = CartIndex.getHash(entry);
+                slots[index] = CartIndex.getSlot(entry);
+            }
+            prefetching.consumeSum(tables.carts.store.loadRemovals(hashes, slots, count));
             for (int index = 0; index < count; index++) {
                 removeIfInvisible(slots[index], watermarkMs);
             }
@@ -97,6 +124,6 @@ final class Cleaner {
             limits.dropHold(cart);
             occupancy.reclaimCart(cart);
 }
- tables.carts.deleteCart(cart);
+ tables.carts.deleteCart(cart, tables.carts.store.freeSlots);
     }
 }

@@ -14,7 +14,7 @@ final class HoldTable {
     static final int MIN_CAPACITY = 4;
 
     private static final int BLOCK_SHIFT = 3;
-    private static final int SLOT_BITS = 31;
+    
     private static final int ROOT = 1;
     private static final long NO_DEADLINE = Long.MAX_VALUE >>> 1;
 
@@ -37,18 +37,14 @@ final class HoldTable {
     }
 
     private static long createKey(Cart cart) {
-        return (long) CatalogKeys.hashId(cart.cartId) << SLOT_BITS | cart.slot;
-    }
-
-    private static int getSlot(long key) {
-        return (int) key & Integer.MAX_VALUE;
+        return CartIndex.createEntry(CatalogKeys.hashId(cart.cartId), cart.slot);
     }
 
     /** Returns the position of {@code key}, or the free one at which it belongs. */
     private static int findPosition(long[] table, long key) {
         int mask = getCapacity(table) - 1;
         int treeEnd = getTreeEnd(table);
-        for (int position = (int) (key >>> SLOT_BITS) & mask; ; position = (position + 1) & mask) {
+        for (int position = CartIndex.getHash(key) & mask; ; position = (position + 1) & mask) {
             long storedKey = Parity.getLong(table, treeEnd + 2 * position);
             if (storedKey == key || storedKey == 0) {
                 return position;
@@ -109,7 +105,7 @@ final class HoldTable {
         int gap = findCart(table, cart);
         for (int next = (gap + 1) & mask; table[treeEnd + 2 * next] != 0; next = (next + 1) & mask) {
             long key = Parity.getLong(table, treeEnd + 2 * next);
-            if (((next - (int) (key >>> SLOT_BITS)) & mask) >= ((next - gap) & mask)) {
+            if (((next - CartIndex.getHash(key)) & mask) >= ((next - gap) & mask)) {
                 setEntry(table, gap, key, Parity.getLong(table, treeEnd + 2 * next + 1));
                 gap = next;
             }
@@ -136,7 +132,7 @@ final class HoldTable {
                 long key = Parity.getLong(table, index);
                 long deadlineMs = key == 0 ? NO_DEADLINE : Parity.getLong(table, index + 1);
                 if (deadlineMs <= nowMs) {
-                    return getSlot(key);
+                    return CartIndex.getSlot(key);
                 }
                 boundMs = Math.min(boundMs, deadlineMs);
             }
@@ -179,7 +175,7 @@ final class HoldTable {
             long key = Parity.getLong(table, index);
             long deadlineMs = key == 0 ? NO_DEADLINE : Parity.getLong(table, index + 1);
             if (deadlineMs <= nowMs) {
-                visitor.accept(getSlot(key));
+                visitor.accept(CartIndex.getSlot(key));
             } else {
                 nextMs = Math.min(nextMs, deadlineMs);
             }

@@ -4,8 +4,7 @@ import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.state.CartCells.FreeSlots;
 
 /**
- * One {@link Lane}'s share of the state that no key guards: free slots, change marks and the queue of the cleanup. The methods that name the
- * tables' own slots and marks run while no lane does.
+ * One {@link Lane}'s share of the state that no key guards: free slots, change marks and the queue of the cleanup. 
  */
 final class LaneWriter {
     final RemovalQueue removalQueue = new RemovalQueue();
@@ -28,7 +27,7 @@ final class LaneWriter {
  heldCharges = new HeldCharges(tables);
     }
 
-    /** Takes all slots that the next commands can need, so that no cart's slot depends on the timing of the lanes. */
+    /** Before any lane starts, takes all slots that the next commands can need, so that no cart's slot depends on the timing of the lanes. */
     void reserveSlots(int cellCount, int extensionCount) {
         if (hasOwnSlots) {
             CartStore store = tables.carts.store;
@@ -76,8 +75,9 @@ final class LaneWriter {
         }
     }
 
-    /** Passes the marks and the unused slots to the tables. */
-    void publishChanges() {
+    /** Marks commute, so each lane sets its own when it ends. */
+ void publishMarks() {
+ synchronized (tables) {
         while (!changedCarts.isEmpty()) {
             tables.carts.markCart((int) changedCarts.popValue());
         }
@@ -87,7 +87,12 @@ final class LaneWriter {
         while (!changedDefinitions.isEmpty()) {
             tables.events.markDefinition((int) changedDefinitions.popValue());
         }
-        while (!changedCounts.isEmpty()) {
+        }
+}
+
+ /** Passes the changed counts and the unused slots to the tables, after all lanes have ended. */
+ void publishChanges() {
+ while (!changedCounts.isEmpty()) {
             tables.counts.markCount(changedCounts.popValue(), (int) changedCounts.popValue());
         }
         ownSlots.moveSlots(tables.carts.store.freeSlots);

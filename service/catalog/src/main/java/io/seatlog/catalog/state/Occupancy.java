@@ -10,6 +10,7 @@ final class Occupancy {
     private final CatalogTables tables;
     private final LaneWriter writer;
     private final Cart expiredCart = new Cart();
+ private final Prefetching prefetching = new Prefetching();
 
     Occupancy(CatalogTables tables, LaneWriter writer) {
         this.tables = tables;
@@ -31,6 +32,13 @@ final class Occupancy {
     }
 
     private void reclaimExpiredHolds(Event event, long nowMs) {
+        var slots = new LongList(Prefetching.LINE_WORDS);
+        HoldTable.visitExpiredSlots(event.holds, nowMs, slots::addValue);
+        long sum = 0;
+        for (int index = 0; index < slots.getSize(); index++) {
+            sum += tables.carts.store.cells.loadCell((int) slots.getArray()[index]);
+        }
+        prefetching.consumeSum(sum);
         for (int slot; (slot = HoldTable.findExpiredSlot(event.holds, nowMs)) != 0; ) {
             tables.carts.store.loadCart(slot, expiredCart);
             reclaimItems(expiredCart, event);

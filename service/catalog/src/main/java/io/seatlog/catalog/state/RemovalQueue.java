@@ -1,10 +1,11 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.catalog.CatalogKeys;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The slots of released and expired carts, by the time from which they are invisible. A slot may have been reused since. */
+/** The {@link CartIndex#createEntry entries} of released and expired carts, by the time from which they are invisible. A slot may have been reused since. */
 final class RemovalQueue {
     private static final int INTERVAL_SHIFT = 8;
     private static final int CACHE_SIZE = 16;
@@ -24,7 +25,7 @@ final class RemovalQueue {
             cachedIntervals[index] = interval;
             cachedSlots[index] = slotsByInterval.computeIfAbsent(interval, _ -> new LongStack());
         }
-        cachedSlots[index].pushValue(cart.slot);
+        cachedSlots[index].pushValue(CartIndex.createEntry(CatalogKeys.hashId(cart.cartId), cart.slot));
         addedCount++;
     }
 
@@ -35,21 +36,18 @@ final class RemovalQueue {
         return count;
     }
 
-    /** Moves slots whose time is not after {@code timeMs} to {@code slots}, and returns their count. */
-    int pollSlots(long timeMs, int[] slots) {
-        Map.Entry<Long, LongStack> first = slotsByInterval.firstEntry();
-        if (first == null || first.getKey() > timeMs >>> INTERVAL_SHIFT) {
-            return 0;
+    /** Moves up to {@code maxCount} entries whose time is not after {@code timeMs} to {@code target}. */
+    void moveDueEntries(long timeMs, long maxCount, LongStack target) {
+        while (maxCount > 0 && !slotsByInterval.isEmpty() && slotsByInterval.firstKey() <= timeMs >>> INTERVAL_SHIFT) {
+            LongStack entries = slotsByInterval.firstEntry().getValue();
+            int count = (int) Math.min(maxCount, entries.getSize());
+            entries.moveValues(target, count);
+            maxCount -= count;
+            if (entries.isEmpty()) {
+                slotsByInterval.pollFirstEntry();
+                Arrays.fill(cachedIntervals, 0);
+            }
         }
-        int count = 0;
-        while (count < slots.length && !first.getValue().isEmpty()) {
-            slots[count++] = (int) first.getValue().popValue();
-        }
-        if (first.getValue().isEmpty()) {
-            slotsByInterval.pollFirstEntry();
-            Arrays.fill(cachedIntervals, 0);
-        }
-        return count;
     }
 
     void clearSlots() {

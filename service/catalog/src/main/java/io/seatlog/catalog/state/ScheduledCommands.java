@@ -1,5 +1,6 @@
 package io.seatlog.catalog.state;
 
+import java.util.BitSet;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.ImportCarts;
 import io.seatlog.catalog.CatalogKeys;
@@ -14,8 +15,9 @@ final class ScheduledCommands {
     private static final int TYPICAL_COMMAND_WORDS = 11;
 
     private final int minLaneSize;
+ private final int shardMask;
     private final @Nullable LaneScheduler scheduler;
-    private final List<LaneWork[]> windows = new ArrayList<>();
+    private final List<Window> windows = new ArrayList<>();
     private final LongList words;
     private final ByteReader resultReader = new ByteReader();
 
@@ -31,10 +33,11 @@ final class ScheduledCommands {
     private int readCount;
     private int readWindowCount;
     private int readWindowEnd;
-    private LaneWork[] readWindow = {};
+    private List<LaneWork> readWindow = List.of();
 
     ScheduledCommands(int maxCount, int shardMask, int minLaneSize) {
         this.minLaneSize = minLaneSize;
+ this.shardMask = shardMask;
         scheduler = maxCount < 2 * minLaneSize
                 ? null
                 : new LaneScheduler(
@@ -75,34 +78,35 @@ final class ScheduledCommands {
             window[lane] = new LaneWork(commands, words.getArray(), count - windowStart);
         }
         var request = new CartRequest();
+ var cartShards = new BitSet(laneCount > 1 ? shardMask + 1 : 0);
         for (int position = windowStart; position < count; position++) {
             LaneWork work = window[lanes[position]];
             work.addCommand(offsets[position]);
-            if (work.isCartCommand(work.getCount() - 1)) {
+            if (laneCount > 1 && work.isCartCommand(work.getCount() - 1)) {
                 request.moveTo(work.words, offsets[position] + LaneWork.PREFIX_WORDS);
                 int itemCount = request.getReferenceCount() - request.getItemStart();
                 int holdCount = request.getOperationOrdinal() == CatalogOperation.HOLD.ordinal() ? 1 : 0;
-                work.cellCount += holdCount;
+                cartShards.set(CatalogKeys.hashId(request.getCartId()) & shardMask);
+ work.cellCount += holdCount;
                 // An exchange adds its items to a cart that may keep all of its own.
                 work.extensionCount += CartCells.countExtensions(itemCount + 1 - holdCount);
             }
         }
-        windows.add(window);
+        windows.add(new Window(List.of(window), cartShards, shardMask));
         windowStart = count;
     }
 
-    List<LaneWork[]> getWindows() {
+    List<Window> getWindows() {
         return windows;
     }
 
     /** Returns each command's result in turn, valid until the next call. */
     ByteReader readNextResult() {
         if (readCount == readWindowEnd) {
-            readWindow = windows.get(readWindowCount++);
-            for (LaneWork work : readWindow) {
-                readWindowEnd += work.getCount();
-            }
+            Window window = windows.get(readWindowCount++);
+ readWindow = window.lanes();
+ readWindowEnd += window.countCommands();
         }
-        return readWindow[lanes[readCount++]].readNextResult(resultReader);
+        return readWindow.get(lanes[readCount++]).readNextResult(resultReader);
     }
 }

@@ -1,5 +1,8 @@
 package io.seatlog.catalog.state;
 
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,9 +18,9 @@ final class ThreadLaneRunner implements LaneRunner {
     private static final int HELPER_COUNT =
             Math.min(Lane.COUNT - 1, Runtime.getRuntime().availableProcessors() / CORES_PER_HELPER);
 
-    /** Starts its threads at their first task. */
-    private static final Executor HELPERS = Executors.newFixedThreadPool(
-            Math.max(1, HELPER_COUNT),
+    /** Starts its threads at their first task. With the default queue, the second would wake only after the first. */
+    private static final Executor HELPERS = new ThreadPoolExecutor(
+            Math.max(1, HELPER_COUNT), Math.max(1, HELPER_COUNT), 0, TimeUnit.SECONDS, new LinkedTransferQueue<>(),
             Thread.ofPlatform().daemon().name("catalog-lane-", 1).factory());
 
     /** About the time that parking and waking would take. */
@@ -26,7 +29,10 @@ final class ThreadLaneRunner implements LaneRunner {
     @Override
     public void runLanes(int laneCount, IntConsumer lane) {
         var window = new RunningWindow(laneCount, lane);
-        window.startHelper(Math.min(HELPER_COUNT, laneCount - 1));
+        // The last lane is the short one of the cleanup.
+ for (int count = Math.min(HELPER_COUNT, laneCount - 2); count > 0; count--) {
+ HELPERS.execute(window::runUnclaimedLanes);
+}
         window.runLane(0);
         window.runUnclaimedLanes();
         window.awaitLanes();
@@ -44,16 +50,6 @@ final class ThreadLaneRunner implements LaneRunner {
             this.laneCount = laneCount;
             this.lane = lane;
             unfinishedCount = new AtomicInteger(laneCount);
-        }
-
-        /** Each helper wakes the next, since the caller has the longest lane. */
-        void startHelper(int helperCount) {
-            if (helperCount > 0 && nextLane.get() < laneCount) {
-                HELPERS.execute(() -> {
-                    startHelper(helperCount - 1);
-                    runUnclaimedLanes();
-                });
-            }
         }
 
         void runUnclaimedLanes() {
