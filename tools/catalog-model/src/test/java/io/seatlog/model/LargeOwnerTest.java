@@ -41,7 +41,9 @@ class LargeOwnerTest {
             CatalogCommand command = index < EVENTS.size() ? createEvent(index + 1) : drawCommand(index, random);
             CatalogResult expected = model.executeCommand(command, nowMs, nowMs);
             catalog.onWatermarkAdvanced((nowMs - 1) * 1000);
-            assertThat(catalog.executeCommand(command, nowMs, nowMs)).as("%s", command).isEqualTo(expected);
+            assertThat(catalog.executeCommand(command, nowMs, nowMs))
+                    .as("%s", command)
+                    .isEqualTo(expected);
             exceededCount += expected.status() == CatalogStatus.LIMIT_EXCEEDED ? 1 : 0;
             if (index == 2_000) {
                 catalog.restoreSnapshot(catalog.captureSnapshot());
@@ -53,7 +55,8 @@ class LargeOwnerTest {
     /** Events 2 and 3 share a group, and event 4 has no limit. */
     private static CreateEvent createEvent(long eventId) {
         long group = eventId == 4 ? 0 : 1 + eventId / 2;
-        return new CreateEvent(eventId, EventState.OPEN, 0, group, group == 0 ? 0 : 200, 0, List.of(Section.createGeneral(10_000)));
+        return new CreateEvent(
+                eventId, EventState.OPEN, 0, group, group == 0 ? 0 : 200, 0, List.of(Section.createGeneral(10_000)));
     }
 
     private static CatalogCommand drawCommand(long index, SplittableRandom random) {

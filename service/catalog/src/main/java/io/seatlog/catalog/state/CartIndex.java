@@ -53,10 +53,10 @@ final class CartIndex {
     }
 
     static long createEntry(int hash, int slot) {
- return (long) hash << SLOT_BITS | slot;
-}
+        return (long) hash << SLOT_BITS | slot;
+    }
 
- static int getHash(long entry) {
+    static int getHash(long entry) {
         return (int) (entry >>> SLOT_BITS);
     }
 

@@ -50,7 +50,7 @@ final class CartTable implements RecordTable {
     }
 
     void deleteCart(Cart deletedCart, CartCells.FreeSlots freeSlots) {
- store.removeCart(deletedCart, freeSlots);
+        store.removeCart(deletedCart, freeSlots);
         tombstones.pushValue(deletedCart.cartId);
         tombstones.pushValue(deletedCart.createdAtMs);
     }

@@ -1,10 +1,10 @@
 package io.seatlog.catalog.state;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.command.RecordTable;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ final class CatalogTables {
     final EventTable events;
     final CartTable carts;
     final LimitCounts counts;
-    
+
     /** The latest deadline of each owner's credited carts, with a parity bit. An entry goes with its cart, below the watermark. */
     final SparseOwnerMap<Long> ownerTimes = new SparseOwnerMap<>();
 
@@ -70,7 +70,10 @@ final class CatalogTables {
     }
 
     long getAllocatedBytes() {
-        return carts.getAllocatedBytes() + events.getAllocatedBytes() + counts.getAllocatedBytes() + chargeIndexBytes.sum();
+        return carts.getAllocatedBytes()
+                + events.getAllocatedBytes()
+                + counts.getAllocatedBytes()
+                + chargeIndexBytes.sum();
     }
 
     /** Clears what follows from the owners' held carts. */

@@ -31,15 +31,15 @@ final class Cleaner {
     private final Prefetching prefetching = new Prefetching();
     private final int[] slots = new int[Prefetching.WINDOW_SIZE];
     private final int[] hashes = new int[Prefetching.WINDOW_SIZE];
- private long lastWatermarkMs;
- private long nextWindowDeadlineMs;
+    private long lastWatermarkMs;
+    private long nextWindowDeadlineMs;
     private int sweptSlot;
     private int countPartition;
     private int remainingCountPartitions;
 
     Cleaner(CatalogTables tables, List<Lane> lanes) {
         this.tables = tables;
- remover = new ReleasedCartRemover(tables.carts);
+        remover = new ReleasedCartRemover(tables.carts);
         occupancy = lanes.getFirst().occupancy;
         limits = lanes.getFirst().limits;
         queues = lanes.stream().map(lane -> lane.writer.removalQueue).toList();
@@ -52,8 +52,8 @@ final class Cleaner {
 
     void restartCleanup() {
         queues.forEach(RemovalQueue::clearSlots);
- remover.dueEntries.clearValues();
- remover.deferredEntries.clearValues();
+        remover.dueEntries.clearValues();
+        remover.deferredEntries.clearValues();
         scheduleCountRemoval();
         sweptSlot = 0;
     }
@@ -67,11 +67,12 @@ final class Cleaner {
     void removeRecords(long watermarkMs) {
         long elapsedMs = Math.clamp(watermarkMs - lastWatermarkMs, 0, MAX_SWEEP_MS);
         boolean mayWait = watermarkMs < nextWindowDeadlineMs;
-        long extraCount = mayWait ? Math.max(0, MAX_WAITING_CARTS / 2 - remover.dueEntries.getSize()) : MIN_STEP_CARTS + Math.min(MAX_STEP_CARTS, 100 * elapsedMs);
- for (RemovalQueue queue : queues) {
- // Removing twice as many carts as are queued keeps up with any command rate.
-            long allowance = 2 * queue.takeAddedCount()
-                    + extraCount / queues.size();
+        long extraCount = mayWait
+                ? Math.max(0, MAX_WAITING_CARTS / 2 - remover.dueEntries.getSize())
+                : MIN_STEP_CARTS + Math.min(MAX_STEP_CARTS, 100 * elapsedMs);
+        for (RemovalQueue queue : queues) {
+            // Removing twice as many carts as are queued keeps up with any command rate.
+            long allowance = 2 * queue.takeAddedCount() + extraCount / queues.size();
             queue.moveDueEntries(watermarkMs, allowance, remover.dueEntries);
         }
         removeEntries(remover.dueEntries, mayWait ? MAX_WAITING_CARTS : 0, watermarkMs);
@@ -119,11 +120,11 @@ final class Cleaner {
                 tables.events.changes.markEvent(event);
             }
         }
-        
+
         if (cart.state == CartState.HELD) {
             limits.dropHold(cart);
             occupancy.reclaimCart(cart);
-}
- tables.carts.deleteCart(cart, tables.carts.store.freeSlots);
+        }
+        tables.carts.deleteCart(cart, tables.carts.store.freeSlots);
     }
 }

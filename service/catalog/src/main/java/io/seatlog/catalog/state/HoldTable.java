@@ -14,7 +14,7 @@ final class HoldTable {
     static final int MIN_CAPACITY = 4;
 
     private static final int BLOCK_SHIFT = 3;
-    
+
     private static final int ROOT = 1;
     private static final long NO_DEADLINE = Long.MAX_VALUE >>> 1;
 

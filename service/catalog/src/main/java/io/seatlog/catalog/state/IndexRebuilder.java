@@ -160,7 +160,7 @@ final class IndexRebuilder {
                     lane.occupancy.restoreItem(cart, index);
                 }
                 store.heldByOwner.addCart(cart.owner, cart.cartId, slot);
- lane.limits.restoreHold(cart);
+                lane.limits.restoreHold(cart);
             }
             if (cart.state == CartState.RELEASED || CartItems.hasExpiredItem(tables.events, cart)) {
                 lane.writer.removalQueue.addCart(cart);

@@ -44,7 +44,7 @@ final class Lane {
             }
         }
         tables.reportCommand(null);
- writer.publishMarks();
+        writer.publishMarks();
     }
 
     private void executeCommand(LaneWork work, int index, ByteWriter output) {

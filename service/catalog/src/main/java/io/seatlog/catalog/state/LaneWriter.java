@@ -4,11 +4,11 @@ import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.state.CartCells.FreeSlots;
 
 /**
- * One {@link Lane}'s share of the state that no key guards: free slots, change marks and the queue of the cleanup. 
+ * One {@link Lane}'s share of the state that no key guards: free slots, change marks and the queue of the cleanup.
  */
 final class LaneWriter {
     final RemovalQueue removalQueue = new RemovalQueue();
- final HeldCharges heldCharges;
+    final HeldCharges heldCharges;
 
     private final CatalogTables tables;
 
@@ -24,7 +24,7 @@ final class LaneWriter {
     LaneWriter(CatalogTables tables, boolean hasOwnSlots) {
         this.tables = tables;
         this.hasOwnSlots = hasOwnSlots;
- heldCharges = new HeldCharges(tables);
+        heldCharges = new HeldCharges(tables);
     }
 
     /** Before any lane starts, takes all slots that the next commands can need, so that no cart's slot depends on the timing of the lanes. */
@@ -41,21 +41,21 @@ final class LaneWriter {
 
     void saveCart(Cart cart) {
         if (cart.slot != 0) {
- heldCharges.removeCart(cart);
-}
- tables.carts.store.storeCart(cart, getFreeSlots());
- if (cart.state == CartState.HELD) {
- heldCharges.addCart(cart);
-}
+            heldCharges.removeCart(cart);
+        }
+        tables.carts.store.storeCart(cart, getFreeSlots());
+        if (cart.state == CartState.HELD) {
+            heldCharges.addCart(cart);
+        }
         changedCarts.pushValue(cart.slot);
     }
 
     /** Needs only the owner's key. */
     void creditCart(Cart cart) {
         heldCharges.removeCart(cart);
- cart.isCredited = true;
- tables.carts.store.cells.storeCredit(cart);
- heldCharges.addCart(cart);
+        cart.isCredited = true;
+        tables.carts.store.cells.storeCredit(cart);
+        heldCharges.addCart(cart);
         changedCarts.pushValue(cart.slot);
     }
 
@@ -76,23 +76,23 @@ final class LaneWriter {
     }
 
     /** Marks commute, so each lane sets its own when it ends. */
- void publishMarks() {
- synchronized (tables) {
-        while (!changedCarts.isEmpty()) {
-            tables.carts.markCart((int) changedCarts.popValue());
+    void publishMarks() {
+        synchronized (tables) {
+            while (!changedCarts.isEmpty()) {
+                tables.carts.markCart((int) changedCarts.popValue());
+            }
+            while (!changedEvents.isEmpty()) {
+                tables.events.markStatus((int) changedEvents.popValue());
+            }
+            while (!changedDefinitions.isEmpty()) {
+                tables.events.markDefinition((int) changedDefinitions.popValue());
+            }
         }
-        while (!changedEvents.isEmpty()) {
-            tables.events.markStatus((int) changedEvents.popValue());
-        }
-        while (!changedDefinitions.isEmpty()) {
-            tables.events.markDefinition((int) changedDefinitions.popValue());
-        }
-        }
-}
+    }
 
- /** Passes the changed counts and the unused slots to the tables, after all lanes have ended. */
- void publishChanges() {
- while (!changedCounts.isEmpty()) {
+    /** Passes the changed counts and the unused slots to the tables, after all lanes have ended. */
+    void publishChanges() {
+        while (!changedCounts.isEmpty()) {
             tables.counts.markCount(changedCounts.popValue(), (int) changedCounts.popValue());
         }
         ownSlots.moveSlots(tables.carts.store.freeSlots);

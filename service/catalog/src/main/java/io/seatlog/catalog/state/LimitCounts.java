@@ -55,10 +55,10 @@ final class LimitCounts implements RecordTable {
     }
 
     int getHeldCount(long owner, int groupSlot) {
- return getHeldCount(findValue(owner, groupSlot));
-}
+        return getHeldCount(findValue(owner, groupSlot));
+    }
 
- private long findValue(long owner, int groupSlot) {
+    private long findValue(long owner, int groupSlot) {
         long[] segment = segments[getSegmentIndex(owner)];
         return Parity.getLong(segment, findPosition(segment, owner, groupSlot) + 1);
     }

@@ -10,7 +10,7 @@ final class Occupancy {
     private final CatalogTables tables;
     private final LaneWriter writer;
     private final Cart expiredCart = new Cart();
- private final Prefetching prefetching = new Prefetching();
+    private final Prefetching prefetching = new Prefetching();
 
     Occupancy(CatalogTables tables, LaneWriter writer) {
         this.tables = tables;

@@ -2,7 +2,6 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CatalogKeys;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.TreeMap;
 
 /** The {@link CartIndex#createEntry entries} of released and expired carts, by the time from which they are invisible. A slot may have been reused since. */

@@ -1,12 +1,12 @@
 package io.seatlog.catalog.state;
 
-import java.util.BitSet;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.ImportCarts;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.command.ByteReader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ final class ScheduledCommands {
     private static final int TYPICAL_COMMAND_WORDS = 11;
 
     private final int minLaneSize;
- private final int shardMask;
+    private final int shardMask;
     private final @Nullable LaneScheduler scheduler;
     private final List<Window> windows = new ArrayList<>();
     private final LongList words;
@@ -37,7 +37,7 @@ final class ScheduledCommands {
 
     ScheduledCommands(int maxCount, int shardMask, int minLaneSize) {
         this.minLaneSize = minLaneSize;
- this.shardMask = shardMask;
+        this.shardMask = shardMask;
         scheduler = maxCount < 2 * minLaneSize
                 ? null
                 : new LaneScheduler(
@@ -78,7 +78,7 @@ final class ScheduledCommands {
             window[lane] = new LaneWork(commands, words.getArray(), count - windowStart);
         }
         var request = new CartRequest();
- var cartShards = new BitSet(laneCount > 1 ? shardMask + 1 : 0);
+        var cartShards = new BitSet(laneCount > 1 ? shardMask + 1 : 0);
         for (int position = windowStart; position < count; position++) {
             LaneWork work = window[lanes[position]];
             work.addCommand(offsets[position]);
@@ -87,7 +87,7 @@ final class ScheduledCommands {
                 int itemCount = request.getReferenceCount() - request.getItemStart();
                 int holdCount = request.getOperationOrdinal() == CatalogOperation.HOLD.ordinal() ? 1 : 0;
                 cartShards.set(CatalogKeys.hashId(request.getCartId()) & shardMask);
- work.cellCount += holdCount;
+                work.cellCount += holdCount;
                 // An exchange adds its items to a cart that may keep all of its own.
                 work.extensionCount += CartCells.countExtensions(itemCount + 1 - holdCount);
             }
@@ -104,8 +104,8 @@ final class ScheduledCommands {
     ByteReader readNextResult() {
         if (readCount == readWindowEnd) {
             Window window = windows.get(readWindowCount++);
- readWindow = window.lanes();
- readWindowEnd += window.countCommands();
+            readWindow = window.lanes();
+            readWindowEnd += window.countCommands();
         }
         return readWindow.get(lanes[readCount++]).readNextResult(resultReader);
     }

@@ -1,10 +1,9 @@
 package io.seatlog.catalog.state;
 
-import java.util.concurrent.LinkedTransferQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
@@ -20,7 +19,11 @@ final class ThreadLaneRunner implements LaneRunner {
 
     /** Starts its threads at their first task. With the default queue, the second would wake only after the first. */
     private static final Executor HELPERS = new ThreadPoolExecutor(
-            Math.max(1, HELPER_COUNT), Math.max(1, HELPER_COUNT), 0, TimeUnit.SECONDS, new LinkedTransferQueue<>(),
+            Math.max(1, HELPER_COUNT),
+            Math.max(1, HELPER_COUNT),
+            0,
+            TimeUnit.SECONDS,
+            new LinkedTransferQueue<>(),
             Thread.ofPlatform().daemon().name("catalog-lane-", 1).factory());
 
     /** About the time that parking and waking would take. */
@@ -30,9 +33,9 @@ final class ThreadLaneRunner implements LaneRunner {
     public void runLanes(int laneCount, IntConsumer lane) {
         var window = new RunningWindow(laneCount, lane);
         // The last lane is the short one of the cleanup.
- for (int count = Math.min(HELPER_COUNT, laneCount - 2); count > 0; count--) {
- HELPERS.execute(window::runUnclaimedLanes);
-}
+        for (int count = Math.min(HELPER_COUNT, laneCount - 2); count > 0; count--) {
+            HELPERS.execute(window::runUnclaimedLanes);
+        }
         window.runLane(0);
         window.runUnclaimedLanes();
         window.awaitLanes();

@@ -1,10 +1,8 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.state.HeldCharges.Charge;
 import io.seatlog.catalog.CartState;
-import java.util.ArrayList;
+import io.seatlog.catalog.state.HeldCharges.Charge;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -48,17 +46,17 @@ final class TicketLimits {
     void restoreHold(Cart cart) {
         if (cart.isCredited) {
             raiseOwnerTime(cart);
-}
- chargeCart(cart, 1);
- writer.heldCharges.addCart(cart);
+        }
+        chargeCart(cart, 1);
+        writer.heldCharges.addCart(cart);
     }
 
     void dropHold(Cart cart) {
         if (cart.isCredited) {
             tables.ownerTimes.removeValue(cart.owner, Parity.encodeLong(cart.deadlineMs));
-}
- chargeCart(cart, -1);
- writer.heldCharges.removeCart(cart);
+        }
+        chargeCart(cart, -1);
+        writer.heldCharges.removeCart(cart);
     }
 
     void clearDemand() {
@@ -93,8 +91,8 @@ final class TicketLimits {
             if (excess > 0) {
                 needsCredit = true;
                 for (Charge charge : listExpiredCharges(owner, index, nowMs)) {
- excess -= charge.seatCount();
-}
+                    excess -= charge.seatCount();
+                }
                 if (excess > 0) {
                     return groupSlots[index];
                 }
