@@ -109,10 +109,7 @@ public final class Pipeline implements CommandLog {
 
     @Override
     public boolean isHedgingAdvised() {
-        long now = environment.readMonotonicMicros();
-        return isStopping
-                || protocol.getDelay(now).takeMaximum(log.getDelay(now)).totalMicros()
-                        >= protocol.getHedgingDelayMicros();
+        return isStopping || measureStageDelay().totalMicros() >= protocol.getHedgingDelayMicros();
     }
 
     @Override

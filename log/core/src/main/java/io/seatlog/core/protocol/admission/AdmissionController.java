@@ -111,7 +111,7 @@ public final class AdmissionController {
         return Math.round(limit.computeRate(getRecentRate(newCommands)));
     }
 
-    /** Returns the delay of the protocol or log stage from which clients should hedge; 0 if they should in any case. */
+    /** Returns the delay of a stage from which clients should hedge; 0 if they should in any case. */
     public long getHedgingDelayMicros() {
         return readiness.isImpaired()
                 ? 0
