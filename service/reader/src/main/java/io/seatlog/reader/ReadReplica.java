@@ -9,6 +9,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.server.FrontEnd;
+import io.seatlog.server.catalog.ThreadLaneRunner;
 import io.seatlog.server.catalog.ViewReader;
 import io.seatlog.server.catalog.ViewRoutes;
 import io.seatlog.server.catalog.ViewService;
@@ -80,6 +81,7 @@ public final class ReadReplica implements AutoCloseable {
             var backups = new BackupCache(options.dataDirectory());
             resources.register(backups::close);
             var inventory = new Inventory(config.getSeatCount(), config.getCatalogSeats());
+            inventory.getCatalog().setLaneRunner(new ThreadLaneRunner());
             var clock = new ReaderClock(
                     options.defaultMaxStaleness().toMillis(), System::currentTimeMillis, System::nanoTime);
             var maps = new SeatMapReader(

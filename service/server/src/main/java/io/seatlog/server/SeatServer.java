@@ -15,6 +15,7 @@ import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
 import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.backup.BackupService;
+import io.seatlog.server.catalog.ThreadLaneRunner;
 import io.seatlog.server.connection.ClientSecurity;
 import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.grpc.GrpcService;
@@ -142,6 +143,7 @@ public final class SeatServer implements AutoCloseable {
                 : null;
         Optional<NetworkEmulation> network = config.emulation().map(PeerTransports::createNetworkEmulation);
         var inventory = new Inventory(config.getSeatCount(), config.getCatalogSeats());
+        inventory.getCatalog().setLaneRunner(new ThreadLaneRunner());
         var history = new HistoryRecorder(
                 inventory.getSeats(),
                 config.emulation().isPresent() || config.getSetting(Setting.STARTUP_HISTORY) != 0);

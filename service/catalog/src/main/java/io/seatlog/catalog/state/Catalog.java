@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machine of events and carts. One thread passes commands, whose {@link Lane}s other threads help to execute. Any thread may use the
+ * The state machine of events and carts. One thread passes commands, whose {@link Lane}s other threads may help to execute. Any thread may use the
  * {@link CatalogView}, which takes this object's monitor for carts, and for an event that is changing.
  *
  * <p>A read throws {@link CatalogRestoringException} during a restore.
@@ -42,7 +42,8 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     private final ChangeSequence changes;
     private final Cleaner cleaner;
     private final CatalogReader reader;
-    private LaneRunner laneRunner = new ThreadLaneRunner();
+    private LaneRunner laneRunner =
+            (laneCount, lane) -> IntStream.range(0, laneCount).forEach(lane);
     private Consumer<? super CorruptedStateException> corruptionHandler = _ -> {};
     private boolean isRestoring;
     private volatile long usedExcessBytes;
@@ -65,7 +66,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         cleaner.scheduleCountRemoval();
     }
 
-    /** Replaces the helper threads, before the first command. */
+    /** Must precede the first command. By default, the lanes run in turn on the calling thread. */
     public void setLaneRunner(LaneRunner runner) {
         laneRunner = runner;
     }

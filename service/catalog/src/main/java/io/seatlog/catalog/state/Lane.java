@@ -9,7 +9,7 @@ import io.seatlog.command.ByteWriter;
 
 /** Executes commands in turn, while other lanes execute those of other events and shards; see {@link LaneScheduler}. */
 final class Lane {
-    static final int COUNT = 3;
+    static final int COUNT = LaneRunner.MAX_COMMAND_LANES;
 
     final LaneWriter writer;
     final Occupancy occupancy;

@@ -4,6 +4,9 @@ import java.util.function.IntConsumer;
 
 /** Decides when and where the lanes of a window run, which affects no result and no state. */
 public interface LaneRunner {
+    /** A window with several lanes of commands has one more, the last, for the cleanup. */
+    int MAX_COMMAND_LANES = 3;
+
     /** Calls {@code lane} once with each index below {@code laneCount}, in any order or concurrently, and returns after all calls have. */
     void runLanes(int laneCount, IntConsumer lane);
 

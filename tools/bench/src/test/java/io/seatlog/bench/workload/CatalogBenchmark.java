@@ -15,6 +15,7 @@ import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.NewCommands;
 import io.seatlog.command.RecordChunks;
+import io.seatlog.server.catalog.ThreadLaneRunner;
 import io.seatlog.server.heap.SoftHeapLimit;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -58,6 +59,7 @@ final class CatalogBenchmark {
 
     private CatalogBenchmark(Catalog catalog) {
         this.catalog = catalog;
+        catalog.setLaneRunner(new ThreadLaneRunner());
 
         chunks = new RecordChunks(catalog.getRecordTables());
     }

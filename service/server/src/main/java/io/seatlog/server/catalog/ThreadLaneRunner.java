@@ -1,5 +1,6 @@
-package io.seatlog.catalog.state;
+package io.seatlog.server.catalog;
 
+import io.seatlog.catalog.state.LaneRunner;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -10,12 +11,12 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the first lane on the calling thread, and then each that no helper thread has started, so a late helper delays nothing. */
-final class ThreadLaneRunner implements LaneRunner {
+public final class ThreadLaneRunner implements LaneRunner {
     /** With fewer cores, helpers would only displace the other stages. */
     private static final int CORES_PER_HELPER = 2;
 
     private static final int HELPER_COUNT =
-            Math.min(Lane.COUNT - 1, Runtime.getRuntime().availableProcessors() / CORES_PER_HELPER);
+            Math.min(MAX_COMMAND_LANES - 1, Runtime.getRuntime().availableProcessors() / CORES_PER_HELPER);
 
     /** Starts its threads at their first task. With the default queue, the second would wake only after the first. */
     private static final Executor HELPERS = new ThreadPoolExecutor(
