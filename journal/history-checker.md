@@ -60,6 +60,21 @@ serial too, without any lock. The gain of the huge pages by themselves was not m
 Beside five replicas at an offered 4,000,000/s, the second design checked 2.2 million a second and fell behind. The third kept up
 with all that executed, up to 3.4 million a second, on about 3 cores. No cluster has yet executed 4,000,000/s for it to check.
 
+## Equal reports, and the model's order
+
+Five histories took 2.4 cores at 2,000,000 commands/s, nearly all of it to decode and compare the same bytes five times. Two shortcuts remove that without accepting any further history:
+
+- A report whose bytes equal the instance's first report has the same commands and results, so only its position in the order remains to be checked.
+- A command that a replica executes after exactly the model's earlier commands is in order on every key, and no correct later command precedes it. It needs neither a lookup nor an entry in the table
+  of seats. Any other command takes the full check. A property test compares the verdicts on random orders with the rule itself.
+
+`CheckerBenchmark` took 61 s of CPU time instead of 126 s, of which about 15 s prepare the input. That is one run each on busy cores, and its five histories are equal, which is the best case.
+
+## A model that is slower than the load
+
+The catalog's model takes 3 to 4 µs per command on a virtual machine with slow memory. At full size, its backlog overflowed the checker's heap and then the replicas' buffers, so the check stopped
+at 42 of 56 million commands. The backlog now continues in temporary files. Splitting the model among threads was not built: carts span events and owners, and it would repeat the design that it has to check.
+
 ## Wrong guesses
 
 - That formatting a violation costs nothing. The server without deduplication executed retries twice, which gave 100

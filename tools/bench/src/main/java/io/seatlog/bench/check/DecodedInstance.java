@@ -30,6 +30,14 @@ final class DecodedInstance {
     @Nullable
     Segment segment;
 
+    /** The first report of the instance, if that is this one or has the same content. */
+    FirstReports.@Nullable Match match;
+
+    /** Set instead of decoding, if an equal report has added all its entries to the model. */
+    FirstReports.Positions positions = FirstReports.Positions.NONE;
+
+    ExecutedInstance event = ExecutedInstance.getDefaultInstance();
+
     private final BatchReader batch = new BatchReader();
     private final ByteReader resultsReader = new ByteReader();
     private final ByteReader resultReader = new ByteReader();
@@ -93,6 +101,8 @@ final class DecodedInstance {
     void clear() {
         isLoaded = false;
         segment = null;
+        match = null;
+        positions = FirstReports.Positions.NONE;
     }
 
     boolean isLoaded() {

@@ -18,11 +18,17 @@ final class ExecutionVerifier {
     private final RequestLedger ledger;
     private final Findings findings;
     private final SubmissionChecker submissionChecker;
-    // Per seat: the model position of the last command that this replica executed in the current segment.
+    // Per seat: the model position of the last command that this replica executed in the current segment, unless it was next in the model.
     private final MemorySegment lastPositions;
     // The same per event. A different order of a cart's or an owner's commands shows in their results.
     private final Long2LongHashMap lastEventPositions = new Long2LongHashMap(0);
     private @Nullable Segment currentSegment;
+
+    /** The current segment has every position of the model through this one. */
+    private int completeThrough;
+
+    private int countBeyondComplete;
+    private int maxPosition;
 
     @SuppressWarnings("UnusedVariable") // The store keeps the loads of prefetchPositions alive.
     private int prefetchSink;
@@ -42,9 +48,40 @@ final class ExecutionVerifier {
             currentSegment = segment;
             lastPositions.fill((byte) 0);
             lastEventPositions.clear();
+            completeThrough = 0;
+            countBeyondComplete = 0;
+            maxPosition = 0;
         }
+        int executedCount = instance.positions.count();
+        if (executedCount > 0 && isNextInModel(instance.positions.first())) {
+            completeThrough += executedCount;
+            maxPosition = completeThrough;
+        } else {
+            if (!instance.isLoaded()) {
+                instance.load(instance.event, replay::findLedgerIndex);
+            }
+            executedCount = verifyEntries(instance);
+        }
+        if (executedCount > 0) {
+            Long2LongHashMap counts = segment.countsByInterval;
+            long timestampMicros = instance.isLoaded() ? instance.getTimestampMicros() : instance.event.getTimestampMicros();
+            long interval = timestampMicros >> SequentialReplay.INTERVAL_BITS;
+            counts.put(interval, counts.get(interval) + executedCount);
+        }
+    }
+
+    /** Such a command follows all that precede it in the model and no other, so its keys need no comparison, now or later. */
+    private boolean isNextInModel(int position) {
+        return maxPosition == completeThrough && position == completeThrough + 1;
+    }
+
+    /** Returns the number of entries that this segment has not counted yet. */
+    private int verifyEntries(DecodedInstance instance) {
         submissionChecker.checkSubmissions(instance);
-        prefetchPositions(instance.getBatch());
+        if (instance.getEntryCount() > 0
+                && !isNextInModel(RequestLedger.getPosition(ledger.getExecution(instance.getLedgerIndex(0))))) {
+            prefetchPositions(instance.getBatch());
+        }
         int executedCount = 0;
         for (int entry = 0; entry < instance.getEntryCount(); entry++) {
             Outcome outcome = instance.getOutcome(entry);
@@ -56,11 +93,7 @@ final class ExecutionVerifier {
                 replay.recordExpiry(instance, entry);
             }
         }
-        if (executedCount > 0) {
-            Long2LongHashMap counts = segment.countsByInterval;
-            long interval = instance.getTimestampMicros() >> SequentialReplay.INTERVAL_BITS;
-            counts.put(interval, counts.get(interval) + executedCount);
-        }
+        return executedCount;
     }
 
     /** Overlaps the cache misses of a batch. */
@@ -80,21 +113,15 @@ final class ExecutionVerifier {
         if (position == 0) {
             return false; // The initial state reflects it.
         }
-        int previousPosition = 0;
-        Command command = instance.getCommand(entry);
-        for (int index = 0; index < command.getKeyCount(); index++) {
-            long key = command.getKey(index);
-            if (key >= 0) {
-                int seat = Math.clamp(key, 0, seatCount - 1);
-                previousPosition = Math.max(previousPosition, lastPositions.getAtIndex(JAVA_INT, seat));
-                lastPositions.setAtIndex(JAVA_INT, seat, position);
-            } else if (CatalogKeys.isEventKey(key)) {
-                previousPosition = Math.max(previousPosition, (int) lastEventPositions.put(key, position));
-            }
-        }
-        if (previousPosition == position || !RequestLedger.hasSite(execution, instance.computeSiteHash(entry))) {
+        int previousPosition = isNextInModel(position) ? 0 : recordKeys(instance.getCommand(entry), position);
+        if (position <= completeThrough || previousPosition == position || !RequestLedger.hasSite(execution, instance.computeSiteHash(entry))) {
             reportViolation(ViolationKind.DUPLICATE_EXECUTION, instance, entry, "had already executed");
             return false;
+        }
+        maxPosition = Math.max(maxPosition, position);
+        if (completeThrough + ++countBeyondComplete == maxPosition) {
+            completeThrough = maxPosition;
+            countBeyondComplete = 0;
         }
         if (previousPosition > position) {
             reportViolation(
@@ -107,6 +134,22 @@ final class ExecutionVerifier {
             verifyResult(instance, entry);
         }
         return true;
+    }
+
+    /** Returns the highest position that the command's keys had. */
+    private int recordKeys(Command command, int position) {
+        int previousPosition = 0;
+        for (int index = 0; index < command.getKeyCount(); index++) {
+            long key = command.getKey(index);
+            if (key >= 0) {
+                int seat = Math.clamp(key, 0, seatCount - 1);
+                previousPosition = Math.max(previousPosition, lastPositions.getAtIndex(JAVA_INT, seat));
+                lastPositions.setAtIndex(JAVA_INT, seat, position);
+            } else if (CatalogKeys.isEventKey(key)) {
+                previousPosition = Math.max(previousPosition, (int) lastEventPositions.put(key, position));
+            }
+        }
+        return previousPosition;
     }
 
     private void verifyResult(DecodedInstance instance, int entry) {

@@ -79,6 +79,14 @@ final class ReplicaHistory {
         if (event.hasInstance()
                 && replay.isInitialized()
                 && event.getInstance().getTimestampMicros() > replay.getInitialWatermarkMicros()) {
+            // A history that waits for others must not make them wait in turn.
+            FirstReports.Match match = contiguous ? replay.firstReports.addReport(event.getInstance()) : null;
+            if (match != null && (match.isFirst() || match.report().hasContent(event.getInstance()))) {
+                instance.match = match;
+                if (!match.isFirst()) {
+                    return;
+                }
+            }
             try {
                 instance.load(event.getInstance(), replay::findLedgerIndex);
             } catch (RuntimeException _) {
@@ -174,15 +182,30 @@ final class ReplicaHistory {
         if (event.getTimestampMicros() <= replay.getInitialWatermarkMicros()) {
             return true;
         }
+        FirstReports.Match match = instance.match;
+        if (match != null && !match.isFirst()) {
+            instance.match = null;
+            instance.event = event;
+            instance.positions = match.report().awaitPositions();
+            if (instance.positions.count() > 0) {
+                instance.segment = segments.getLast();
+                return true;
+            }
+        }
         if (!instance.isLoaded()) {
             instance.load(event, replay::findLedgerIndex);
         }
+        FirstReports.Positions positions = FirstReports.Positions.NONE;
         if (hasUnknownCommand(instance)) {
             if (event.getTimestampMicros() > replay.getWatermarkMicros() && !acquireContiguity()) {
                 return false;
             }
             prefetchSink = replay.prefetchSeats(instance.getBatch());
-            replay.executePendingCommands(instance);
+            positions = replay.executePendingCommands(instance);
+        }
+        if (match != null && match.isFirst()) {
+            match.report()
+                    .setPositions(positions.count() == instance.getEntryCount() ? positions : FirstReports.Positions.NONE);
         }
         instance.segment = segments.getLast();
         return true;

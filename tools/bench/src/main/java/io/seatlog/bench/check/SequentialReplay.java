@@ -26,6 +26,8 @@ final class SequentialReplay {
     /** Commands are counted by timestamp interval, of 2^17 microseconds each. */
     static final int INTERVAL_BITS = 17;
 
+    final FirstReports firstReports;
+
     private final CheckedRun run;
     private final RequestLedger ledger;
     private final Findings findings;
@@ -49,6 +51,7 @@ final class SequentialReplay {
         this.run = run;
         this.ledger = ledger;
         this.findings = findings;
+        firstReports = new FirstReports(run.replicaNames().size());
         model = new SeatModel(run.seatCount());
         platformModel =
                 run.workload() instanceof PlatformWorkload platform ? new PlatformModel(platform.getCatalog()) : null;
@@ -154,8 +157,8 @@ final class SequentialReplay {
         return model.prefetchSeats(batch.getAllKeys(), batch.getTotalKeyCount());
     }
 
-    /** The serial part of the check. {@link SubmissionChecker} does the rest for these commands. */
-    synchronized void executePendingCommands(DecodedInstance instance) {
+    /** The serial part of the check. {@link SubmissionChecker} does the rest for these commands. Returns their positions. */
+    synchronized FirstReports.Positions executePendingCommands(DecodedInstance instance) {
         int previousPosition = position;
         maxTimestampMicros = Math.max(maxTimestampMicros, instance.getTimestampMicros());
         for (int entry = 0; entry < instance.getEntryCount(); entry++) {
@@ -167,6 +170,7 @@ final class SequentialReplay {
             long interval = instance.getTimestampMicros() >> INTERVAL_BITS;
             countsByInterval.put(interval, countsByInterval.get(interval) + position - previousPosition);
         }
+        return new FirstReports.Positions(previousPosition + 1, position - previousPosition);
     }
 
     private void executeCommand(DecodedInstance instance, int entry) {

@@ -13,7 +13,12 @@ import io.seatlog.bench.check.ScriptedRun.Snapshot;
 import io.seatlog.command.Batch;
 import io.seatlog.command.Results;
 import io.seatlog.seats.SeatInventory;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,6 +104,35 @@ class BadHistoryTest {
         third.execute(1_001, right);
         third.execute(1_000, left);
         assertViolations(ViolationKind.DIVERGENT_ORDER);
+    }
+
+    /** The checker skips the keys of commands that come in the model's order, which must hide nothing. */
+    @Property(tries = 500, seed = "1")
+    void rejectsExactlyTheOrdersThatSwapOrRepeatCommandsOnOneSeat(@ForAll long seed) {
+        var random = new Random(seed);
+        int[] seats = random.ints(8, 0, 6).toArray();
+        var orderedRun = new ScriptedRun(true);
+        List<Request> requests = Arrays.stream(seats)
+                .mapToObj(seat -> orderedRun.submit(0, RELEASE, 1, seat))
+                .toList();
+        List<Integer> order = new ArrayList<>();
+        for (int index = 0; index < seats.length; index++) {
+            orderedRun.replicas.get(0).execute(1_000 + index, requests.get(index));
+            orderedRun.replicas.get(1).execute(1_000 + index, requests.get(index));
+            order.add(Math.max(0, index - (random.nextInt(3) == 0 ? random.nextInt(4) : 0)), index);
+        }
+        boolean isValid = random.nextInt(4) > 0;
+        if (!isValid) {
+            order.add(random.nextInt(seats.length + 1), random.nextInt(seats.length));
+        }
+        int[] lastIndexBySeat = new int[6];
+        for (int index : order) {
+            isValid &= lastIndexBySeat[seats[index]] <= index;
+            lastIndexBySeat[seats[index]] = index;
+            orderedRun.replicas.get(2).forgetRequestIds();
+            orderedRun.replicas.get(2).execute(1_000 + index, requests.get(index));
+        }
+        assertThat(orderedRun.finishRun().verdict()).isEqualTo(isValid ? Verdict.CLEAN : Verdict.VIOLATED);
     }
 
     @Test
