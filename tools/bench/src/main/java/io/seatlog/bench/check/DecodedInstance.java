@@ -52,6 +52,7 @@ final class DecodedInstance {
     private byte[] outcomes = {};
     private long[] ledgerIndexes = {};
     private long[] predecessorMillis = {};
+    private @Nullable CatalogCommand[] catalogCommands = {};
 
     /**
      * @param findLedgerIndex takes the high and the low half of a request ID
@@ -68,6 +69,7 @@ final class DecodedInstance {
             outcomes = Arrays.copyOf(outcomes, 2 * commandCount);
             ledgerIndexes = Arrays.copyOf(ledgerIndexes, 2 * commandCount);
             predecessorMillis = new long[2 * commandCount];
+            catalogCommands = new CatalogCommand[2 * commandCount];
         }
         byte[] results = instance.getResults().toByteArray();
         resultsReader.reset(results, 0, results.length);
@@ -85,9 +87,11 @@ final class DecodedInstance {
             Command command = getCommand(entryCount);
             resultReader.reset(results, start, end);
             Outcome outcome = getOutcome(entryCount);
+            boolean isCatalogCommand = CommandCodec.isCatalogCommand(command);
+            catalogCommands[entryCount] = isCatalogCommand ? decodeCatalogCommand(command) : null;
             if (outcome != Outcome.EXECUTED && outcome != Outcome.DUPLICATE) {
                 resultCodes[entryCount] = 0;
-            } else if (CommandCodec.isCatalogCommand(command)) {
+            } else if (isCatalogCommand) {
                 resultCodes[entryCount] = RequestLedger.encodeResult(ResultCodec.readResult(resultReader));
             } else {
                 resultCodes[entryCount] = decodeResult(resultReader);
@@ -199,10 +203,13 @@ final class DecodedInstance {
 
     /** Returns null unless the entry is a valid catalog command. */
     @Nullable
-    CatalogCommand decodeCatalogCommand(int entry) {
-        Command command = getCommand(entry);
+    CatalogCommand getCatalogCommand(int entry) {
+        return catalogCommands[entry];
+    }
+
+    private static @Nullable CatalogCommand decodeCatalogCommand(Command command) {
         try {
-            return CommandCodec.isCatalogCommand(command) ? CommandCodec.readPayload(command.readPayload()) : null;
+            return CommandCodec.readPayload(command.readPayload());
         } catch (IllegalArgumentException _) {
             return null;
         }

@@ -18,7 +18,8 @@ final class ExecutionVerifier {
     private final RequestLedger ledger;
     private final Findings findings;
     private final SubmissionChecker submissionChecker;
-    // Per seat: the model position of the last command that this replica executed in the current segment, unless it was next in the model.
+    // Per seat: the model position of the last command that this replica executed in the current segment, unless it was
+    // next in the model.
     private final MemorySegment lastPositions;
     // The same per event. A different order of a cart's or an owner's commands shows in their results.
     private final Long2LongHashMap lastEventPositions = new Long2LongHashMap(0);
@@ -64,7 +65,8 @@ final class ExecutionVerifier {
         }
         if (executedCount > 0) {
             Long2LongHashMap counts = segment.countsByInterval;
-            long timestampMicros = instance.isLoaded() ? instance.getTimestampMicros() : instance.event.getTimestampMicros();
+            long timestampMicros =
+                    instance.isLoaded() ? instance.getTimestampMicros() : instance.event.getTimestampMicros();
             long interval = timestampMicros >> SequentialReplay.INTERVAL_BITS;
             counts.put(interval, counts.get(interval) + executedCount);
         }
@@ -114,7 +116,9 @@ final class ExecutionVerifier {
             return false; // The initial state reflects it.
         }
         int previousPosition = isNextInModel(position) ? 0 : recordKeys(instance.getCommand(entry), position);
-        if (position <= completeThrough || previousPosition == position || !RequestLedger.hasSite(execution, instance.computeSiteHash(entry))) {
+        if (position <= completeThrough
+                || previousPosition == position
+                || !RequestLedger.hasSite(execution, instance.computeSiteHash(entry))) {
             reportViolation(ViolationKind.DUPLICATE_EXECUTION, instance, entry, "had already executed");
             return false;
         }

@@ -49,12 +49,18 @@ final class FirstReports {
             // Unlike ByteString, ByteBuffer compares with vector instructions.
             return event.getCommandCount() == other.getCommandCount()
                     && event.getMaxLagMs() == other.getMaxLagMs()
-                    && event.getBatch().asReadOnlyByteBuffer().equals(other.getBatch().asReadOnlyByteBuffer())
-                    && event.getResults().asReadOnlyByteBuffer().equals(other.getResults().asReadOnlyByteBuffer());
+                    && event.getBatch()
+                            .asReadOnlyByteBuffer()
+                            .equals(other.getBatch().asReadOnlyByteBuffer())
+                    && event.getResults()
+                            .asReadOnlyByteBuffer()
+                            .equals(other.getResults().asReadOnlyByteBuffer());
         }
 
         private long countBytes() {
-            return OVERHEAD_BYTES + (long) event.getBatch().size() + event.getResults().size();
+            return OVERHEAD_BYTES
+                    + (long) event.getBatch().size()
+                    + event.getResults().size();
         }
     }
 

@@ -205,7 +205,8 @@ final class ReplicaHistory {
         }
         if (match != null && match.isFirst()) {
             match.report()
-                    .setPositions(positions.count() == instance.getEntryCount() ? positions : FirstReports.Positions.NONE);
+                    .setPositions(
+                            positions.count() == instance.getEntryCount() ? positions : FirstReports.Positions.NONE);
         }
         instance.segment = segments.getLast();
         return true;

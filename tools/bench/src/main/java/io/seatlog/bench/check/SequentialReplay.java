@@ -177,7 +177,7 @@ final class SequentialReplay {
         position = Math.incrementExact(position);
         long index = instance.getLedgerIndex(entry);
         int siteHash = instance.computeSiteHash(entry);
-        CatalogCommand catalogCommand = instance.decodeCatalogCommand(entry);
+        CatalogCommand catalogCommand = instance.getCatalogCommand(entry);
         if (catalogCommand != null) {
             ledger.recordExecution(index, position, siteHash, executeCatalogCommand(instance, entry, catalogCommand));
             return;

@@ -64,7 +64,7 @@ final class SubmissionChecker {
                     ViolationKind.UNSUBMITTED_COMMAND_EXECUTED,
                     () -> instance.describeEntry(entry)
                             + reason
-                            + Objects.requireNonNullElse(instance.decodeCatalogCommand(entry), executedRequest));
+                            + Objects.requireNonNullElse(instance.getCatalogCommand(entry), executedRequest));
         }
     }
 
@@ -72,7 +72,7 @@ final class SubmissionChecker {
         if (run.workload() instanceof PlatformWorkload platform) {
             long unixMillis =
                     RequestIds.getUnixMillis(instance.getCommand(entry).getRequestIdHigh());
-            return platform.createCommand(index, unixMillis).equals(instance.decodeCatalogCommand(entry));
+            return platform.createCommand(index, unixMillis).equals(instance.getCatalogCommand(entry));
         }
         run.workload().loadRequest(index, submittedRequest);
         return submittedRequest.hasSameContent(executedRequest);
