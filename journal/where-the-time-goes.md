@@ -49,3 +49,8 @@ So the executor needs less to do, or more threads; and since admission follows t
 
 **With the first parallel lanes** ("Keep the planted bugs in the timing of holds behind a batch processor"), the peak executed 305,000/s with a p99 of 1,638 ms. The executor took 1.9 to 2.5 µs per command, and its helpers 1.5 to 2.5 more.
 The collector took 0.3 to 0.45 cores: 23 major and 129 minor cycles in 120 s, because the soft heap limit leaves about 1 GiB above 12.5 GiB of live data.
+
+## Questions after the executor's redesign
+
+2. Does the same hardware now hold 600,000 commands/s, also when they are spread evenly, and through a kill, a power loss and a rebuild?
+3. Do ten readers on their own machines serve 2,000,000 reads/s and 20,000 connections, and what does that cost the commands? On one machine, [they competed](reader-throughput.md#with-a-cluster) with each other and with the voters.

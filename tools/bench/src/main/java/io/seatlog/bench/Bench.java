@@ -3,13 +3,10 @@ package io.seatlog.bench;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.seatlog.bench.client.ClientNetwork;
 import io.seatlog.bench.load.CatalogLoader;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.workload.PlatformCatalog;
 import io.seatlog.bench.workload.WorkloadProfile;
-import io.seatlog.client.ClientOptions;
-import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
 import io.seatlog.config.Setting;
@@ -50,17 +47,8 @@ public final class Bench {
     public static void prepareCatalog(Path configFile, int eventCount, BenchListener listener)
             throws IOException, InterruptedException {
         try (LocalCluster cluster = LocalCluster.attach(configFile);
-                CatalogLoader loader = openLoader(cluster, listener)) {
+                CatalogLoader loader = BenchRun.openLoader(cluster, listener)) {
             loader.prepareCatalog(eventCount);
-        }
-    }
-
-    static CatalogLoader openLoader(LocalCluster cluster, BenchListener listener) throws IOException {
-        try (var network = new ClientNetwork(cluster, false)) {
-            return new CatalogLoader(
-                    new ClientOptions(network.createEndpoints(0))
-                            .withCredentials(ClusterCredentials.loadCredentials(cluster.getConfig())),
-                    listener::onPhase);
         }
     }
 

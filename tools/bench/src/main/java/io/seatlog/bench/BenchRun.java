@@ -242,8 +242,17 @@ final class BenchRun {
                 .map(name -> config.replicas().get(config.getReplicaNames().indexOf(name)));
     }
 
+    static CatalogLoader openLoader(LocalCluster cluster, BenchListener listener) throws IOException {
+        try (var network = new ClientNetwork(cluster, false)) {
+            return new CatalogLoader(
+                    new ClientOptions(network.createEndpoints(0))
+                            .withCredentials(ClusterCredentials.loadCredentials(cluster.getConfig())),
+                    listener::onPhase);
+        }
+    }
+
     private PlatformWorkload loadPlatform(LoadSource.Generated load) throws IOException, InterruptedException {
-        try (CatalogLoader loader = Bench.openLoader(cluster, listener)) {
+        try (CatalogLoader loader = openLoader(cluster, listener)) {
             PlatformCatalog catalog = share == null
                     ? loader.loadCatalog(load.eventCount())
                     : loader.loadSharedCatalog(

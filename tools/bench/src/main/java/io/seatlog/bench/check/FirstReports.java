@@ -12,7 +12,8 @@ import java.util.concurrent.CountDownLatch;
  * comparison with the model. See journal/history-checker.md. Thread-safe.
  */
 final class FirstReports {
-    private static final long MAX_RETAINED_BYTES = HistoryPipeline.QUEUE_BYTES / 4;
+    private static final long MAX_RETAINED_BYTES =
+            Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 128);
     private static final int OVERHEAD_BYTES = 400;
 
     /** After this time, a history decodes its own report. */
@@ -87,7 +88,8 @@ final class FirstReports {
             retainedBytes += report.countBytes();
         }
         if (--report.remainingHistoryCount == 0) {
-            retainedBytes -= reports.remove(id).countBytes();
+            reports.remove(id);
+            retainedBytes -= report.countBytes();
         }
         while (retainedBytes > MAX_RETAINED_BYTES) {
             retainedBytes -= reports.pollFirstEntry().getValue().countBytes();
