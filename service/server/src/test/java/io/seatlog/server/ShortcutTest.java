@@ -92,6 +92,13 @@ class ShortcutTest implements StateClock {
         }
     }
 
+    /** Only a body that was sent several times is compressed. */
+    private void makePopular(String request) throws IOException {
+        for (int count = 0; count < 4; count++) {
+            sendFirstRequest(request);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             /v1/events/7/sections/0                    | ''                         | ''                         | 200 | true
@@ -121,8 +128,7 @@ class ShortcutTest implements StateClock {
     void secondRequestGetsTheResponseOfAFirstOne(
             String target, String firstHeaders, String headers, int status, boolean takesShortcut) throws IOException {
         String request = formatGet(target, headers);
-        // Only a body that was sent before is compressed.
-        sendFirstRequest(request);
+        makePopular(request);
         Response expected = sendFirstRequest(request);
 
         try (var client = new HttpTestClient(frontEnd.getHttpPort())) {
@@ -136,6 +142,7 @@ class ShortcutTest implements StateClock {
 
     @Test
     void compressedMapHasTheSameContentAndTag() throws IOException {
+        makePopular(formatGet(MAP, ""));
         Response plain = sendFirstRequest(formatGet(MAP, "Accept-Encoding: gzip;q=0.0, deflate~"));
         Response compressed = sendFirstRequest(formatGet(MAP, GZIP));
 
