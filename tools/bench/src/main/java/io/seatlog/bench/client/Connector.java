@@ -1,8 +1,11 @@
 package io.seatlog.bench.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -10,14 +13,12 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequestEncoder;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -31,10 +32,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens gRPC and HTTP connections to one replica, with the cluster's credentials. */
 public final class Connector {
+    private static final Class<? extends SocketChannel> CHANNEL_TYPE =
+            Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+
     private final ReplicaConfig replica;
     private final ClientCredentials credentials;
     private final @Nullable SslContext httpTlsContext;
-    private final @Nullable String authorization;
+
+    /** What follows the path of every request. */
+    private final String commonHead;
 
     public Connector(ClusterConfig config, int replicaIndex) throws IOException {
         this(
@@ -52,8 +58,10 @@ public final class Connector {
                 : SslContextBuilder.forClient()
                         .trustManager(security.getAuthorityFile().toFile())
                         .build();
-        authorization =
-                security == null ? null : "Bearer " + security.readTokens().getFirst();
+        commonHead = " HTTP/1.1\r\nhost: " + replica.host() + "\r\n"
+                + (security == null
+                        ? ""
+                        : "authorization: Bearer " + security.readTokens().getFirst() + "\r\n");
     }
 
     public String getName() {
@@ -62,7 +70,9 @@ public final class Connector {
 
     public static EventLoopGroup createEventLoops(int threadCount) {
         return new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory("direct-client", true), NioIoHandler.newFactory());
+                threadCount,
+                new DefaultThreadFactory("direct-client", true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     /** Returns the builder of a channel whose I/O and callbacks run on {@code loop}. */
@@ -70,7 +80,7 @@ public final class Connector {
         return credentials
                 .createChannelBuilder(replica.host(), replica.grpcPort())
                 .eventLoopGroup(loop)
-                .channelType(NioSocketChannel.class)
+                .channelType(CHANNEL_TYPE)
                 .executor(loop)
                 // The default would start a thread for each channel that resolves its host name.
                 .offloadExecutor(loop)
@@ -80,7 +90,7 @@ public final class Connector {
     public ChannelFuture connectHttp(EventLoop loop, ChannelHandler... handlers) {
         return new Bootstrap()
                 .group(loop)
-                .channel(NioSocketChannel.class)
+                .channel(CHANNEL_TYPE)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -89,30 +99,27 @@ public final class Connector {
                                     .addLast(httpTlsContext.newHandler(
                                             channel.alloc(), replica.host(), replica.httpPort()));
                         }
-                        channel.pipeline().addLast(new HttpRequestEncoder()).addLast(handlers);
+                        channel.pipeline().addLast(handlers);
                     }
                 })
                 .connect(replica.host(), replica.httpPort());
     }
 
-    FullHttpRequest createHttpRequest(DirectCommand command) {
+    /** Netty's messages and their encoder would cost the generator more than the system call. */
+    ByteBuf createHttpRequest(DirectCommand command) {
         byte[] body = command.formatJson();
-        var request = new DefaultFullHttpRequest(
-                HttpVersion.HTTP_1_1, HttpMethod.POST, command.getHttpPath(), Unpooled.wrappedBuffer(body));
-        request.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-        return addHeaders(request);
+        return encodeRequest(
+                "POST " + command.getHttpPath() + commonHead + "content-length: " + body.length + "\r\n\r\n", body);
     }
 
-    public FullHttpRequest createGetRequest(String path) {
-        return addHeaders(
-                new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path, Unpooled.EMPTY_BUFFER));
+    public ByteBuf createGetRequest(String path) {
+        return encodeRequest("GET " + path + commonHead + "\r\n", new byte[0]);
     }
 
-    private FullHttpRequest addHeaders(FullHttpRequest request) {
-        request.headers().add(HttpHeaderNames.HOST, replica.host());
-        if (authorization != null) {
-            request.headers().add(HttpHeaderNames.AUTHORIZATION, authorization);
-        }
-        return request;
+    private static ByteBuf encodeRequest(String head, byte[] body) {
+        return ByteBufAllocator.DEFAULT
+                .ioBuffer(head.length() + body.length)
+                .writeBytes(head.getBytes(ISO_8859_1))
+                .writeBytes(body);
     }
 }
