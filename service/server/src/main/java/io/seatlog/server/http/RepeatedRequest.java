@@ -90,6 +90,6 @@ public final class RepeatedRequest {
 
     /** Whether the route would answer with 304. */
     public boolean hasEntityTag(String entityTag) {
-        return !ifNoneMatch.isEmpty() && Router.containsEntityTag(ifNoneMatch, entityTag);
+        return !ifNoneMatch.isEmpty() && Response.containsEntityTag(ifNoneMatch, entityTag);
     }
 }

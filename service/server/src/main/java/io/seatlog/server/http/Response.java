@@ -1,5 +1,6 @@
 package io.seatlog.server.http;
 
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -18,6 +19,7 @@ public record Response(HttpResponseStatus status, String contentType, ByteString
     static final String ENTITY_TAG_HEADER = "etag";
 
     private static final int ENTITY_TAG_BYTES = 16;
+    private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults();
 
     public Response {
         headers = Map.copyOf(headers);
@@ -54,6 +56,16 @@ public record Response(HttpResponseStatus status, String contentType, ByteString
         var newHeaders = new HashMap<>(headers);
         newHeaders.put(name, value);
         return new Response(status, contentType, body, newHeaders);
+    }
+
+    /** A proxy that compresses the body makes the tag weak. */
+    static boolean containsEntityTag(String ifNoneMatch, String entityTag) {
+        for (String tag : LIST_SPLITTER.split(ifNoneMatch)) {
+            if (tag.equals("*") || tag.equals(entityTag) || tag.equals("W/" + entityTag)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The tag depends on the content alone, so it stays valid when a cache revalidates at another replica. */

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** Selects the route of an HTTP request, and enforces its access, query parameters and cache policy. Immutable. */
 public final class Router {
     private static final Splitter SEGMENT_SPLITTER = Splitter.on('/');
-    private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults();
 
     /** @param parameterNames by segment; null for a literal one */
     private record Template(Route route, List<String> segments, List<@Nullable String> parameterNames) {
@@ -213,20 +212,10 @@ public final class Router {
         }
         boolean isUnchanged = head.headers().contains(HttpHeaderNames.IF_NONE_MATCH)
                 && head.headers().getAll(HttpHeaderNames.IF_NONE_MATCH).stream()
-                        .anyMatch(tags -> containsEntityTag(tags, entityTag));
+                        .anyMatch(tags -> Response.containsEntityTag(tags, entityTag));
         return isUnchanged
                 ? new Response(
                         HttpResponseStatus.NOT_MODIFIED, response.contentType(), response.body(), response.headers())
                 : response;
-    }
-
-    /** A proxy that compresses the body makes the tag weak. */
-    static boolean containsEntityTag(String ifNoneMatch, String entityTag) {
-        for (String tag : LIST_SPLITTER.split(ifNoneMatch)) {
-            if (tag.equals("*") || tag.equals(entityTag) || tag.equals("W/" + entityTag)) {
-                return true;
-            }
-        }
-        return false;
     }
 }
