@@ -77,7 +77,7 @@ public final class FeedBenchmark {
     public static void main(String[] arguments) throws Exception {
         var benchmark = new FeedBenchmark(Path.of(arguments[0]), arguments[1].equals("carts"));
         benchmark.createEvents();
-        long batchCount = Long.parseLong(arguments[2]) / (2 * HOLDS_PER_BATCH);
+        long batchCount = Long.parseLong(arguments[2]) / (2L * HOLDS_PER_BATCH);
         // The first half warms up the compiler.
         benchmark.writeHistory(0, batchCount / 2);
         Map<String, Usage> startUsages = measureFeedThreads();
