@@ -43,7 +43,9 @@ final class CartExchanger {
             return failure;
         }
         limits.creditExpiredHolds(oldCart.owner, named.getTimeMs());
-        moveCharges(oldCart, keptCount);
+        if (oldCart.wasSold()) {
+ moveCharges(oldCart, keptCount);
+}
         moveBetweenEvents(named, oldCart);
         newCart.raiseVersion();
         writer.saveCart(newCart);
@@ -105,15 +107,15 @@ final class CartExchanger {
     }
 
     private void moveCharges(Cart oldCart, int keptCount) {
-        int heldSign = oldCart.wasSold() ? 0 : 1;
+        
         for (int index = 0; index < oldCart.itemCount; index++) {
             long item = oldCart.items[index];
             if (CartItems.isActive(oldCart, item, tables.accessEvent(item))) {
-                limits.chargeItem(oldCart.owner, item, -heldSign, heldSign - 1);
+                limits.chargeSale(oldCart.owner, item, -1);
             }
         }
         for (int index = keptCount; index < newCart.itemCount; index++) {
-            limits.chargeItem(newCart.owner, newCart.items[index], heldSign, 1 - heldSign);
+            limits.chargeSale(newCart.owner, newCart.items[index], 1);
         }
     }
 

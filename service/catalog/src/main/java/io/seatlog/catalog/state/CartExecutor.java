@@ -123,7 +123,9 @@ final class CartExecutor {
         failure = failure != null ? failure : allocator.allocateItems(named, request, channel, cart);
         if (failure == null) {
             limits.creditExpiredHolds(cart.owner, named.getTimeMs());
-            limits.chargeCart(cart, 1);
+            for (int index = 0; cart.wasSold() && index < cart.itemCount; index++) {
+ limits.chargeSale(cart.owner, cart.items[index], 1);
+}
             writer.saveCart(cart);
             for (int index = 0; index < named.getCount(); index++) {
                 occupancy.addCart(named.getEventAt(index), cart);
@@ -184,7 +186,7 @@ final class CartExecutor {
 
     private void releaseCart() {
 
-        limits.chargeCart(cart, -1);
+        
         occupancy.reclaimCart(cart);
         cart.state = CartState.RELEASED;
         cart.deadlineMs = 0;
@@ -196,7 +198,7 @@ final class CartExecutor {
         for (int index = 0; index < cart.itemCount; index++) {
             Event event = tables.accessEvent(cart.items[index]);
             event.getSeats().sellItem(cart.items[index]);
-            limits.chargeItem(cart.owner, cart.items[index], -1, 1);
+            limits.chargeSale(cart.owner, cart.items[index], 1);
             if (cart.isFirstOfEvent(index)) {
                 occupancy.endHold(event, cart);
             }
@@ -226,7 +228,7 @@ final class CartExecutor {
             Event event = tables.accessEvent(item);
             if (CartItems.isActive(cart, item, event)) {
                 event.getSeats().freeItem(item, true);
-                limits.chargeItem(cart.owner, item, 0, -1);
+                limits.chargeSale(cart.owner, item, -1);
             }
         }
         cart.state = CartState.REFUNDED;

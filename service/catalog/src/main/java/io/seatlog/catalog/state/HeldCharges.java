@@ -1,5 +1,7 @@
 package io.seatlog.catalog.state;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.command.CorruptedStateException;
@@ -11,16 +13,17 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Finds an owner's holds that count against a limit, in the order of their deadlines. It scans the carts of a typical owner, and keeps an index for
+ * Counts and finds an owner's holds that count against a limit. It scans the carts of a typical owner, and keeps an index for
  * one with many, which affects only the cost. Each {@link Lane} has its own instance.
  */
 final class HeldCharges {
-    private static final int MAX_SCANNED_CARTS = 32;
+    private static final int MAX_SCANNED_CARTS = 4;
 
-    /** One new hold in this many counts its owner's carts. */
+    /** One hold in this many counts its owner's carts even without a limit, so that no index is built from very many. */
     private static final int SAMPLE_INTERVAL = 64;
 
-    private static final int BYTES_PER_CHARGE = 112;
+    private static final int BYTES_PER_INDEX = 400;
+ private static final int BYTES_PER_CHARGE = 160;
     private static final Comparator<Charge> ORDER = Comparator.comparingInt(Charge::groupSlot)
             .thenComparingLong(Charge::deadlineMs)
             .thenComparingLong(Charge::cartId)
@@ -32,7 +35,27 @@ final class HeldCharges {
     /** Exists until its owner has no held cart. */
     static final class Index {
         private final NavigableSet<Charge> charges = new TreeSet<>(ORDER);
+        
+        /** By group slot, with parity bits. */
+        private final Map<Integer, Long> seatCounts = new HashMap<>();
+
         private int cartCount;
+
+        private long getSeatCount(int groupSlot) {
+            return Parity.decodeLong(seatCounts.getOrDefault(groupSlot, 0L));
+        }
+
+        /** @param sign 1 to add a cart, or -1 to remove it */
+        private void changeCart(List<Charge> cartCharges, int sign) {
+            cartCount += sign;
+            for (Charge charge : cartCharges) {
+                if (!(sign > 0 ? charges.add(charge) : charges.remove(charge))) {
+                    throw describeCorruption();
+                }
+                long seatCount = getSeatCount(charge.groupSlot) + (long) sign * charge.seatCount;
+                seatCounts.compute(charge.groupSlot, (_, _) -> seatCount == 0 ? null : Parity.encodeLong(seatCount));
+            }
+        }
     }
 
     private final EventTable events;
@@ -46,6 +69,28 @@ final class HeldCharges {
         store = tables.carts.store;
         indexes = tables.chargeIndexes;
         allocatedBytes = tables.chargeIndexBytes;
+    }
+
+    /** Includes the expired holds that were not credited yet. */
+    long countSeats(long owner, int groupSlot) {
+        return store.heldByOwner.getRoot(CatalogKeys.hashId(owner)) == 0 ? 0 : countStoredSeats(owner, groupSlot);
+    }
+
+    private long countStoredSeats(long owner, int groupSlot) {
+        Index index = indexes.findValue(owner);
+        if (index != null) {
+            return index.getSeatCount(groupSlot);
+        }
+        if (hasManyCarts(owner)) {
+            return keepIndex(owner).getSeatCount(groupSlot);
+        }
+        long[] seatCount = {0};
+        store.heldByOwner.visitCarts(owner, 0, slot -> {
+            store.loadCart(slot, storedCart);
+            seatCount[0] += storedCart.isCredited ? 0 : countCartSeats(storedCart, groupSlot);
+            return true;
+        });
+        return seatCount[0];
     }
 
     /** Returns the first charges of a group that have expired, and no more than make up {@code seatCount}. */
@@ -69,16 +114,26 @@ final class HeldCharges {
     private void verifyCharge(Charge charge) {
         if (!store.loadCart(charge.cartSlot, storedCart)
                 || !listCharges(storedCart).contains(charge)) {
-            throw new CorruptedStateException("the index of an owner's holds");
+            throw describeCorruption();
         }
+    }
+
+    private static CorruptedStateException describeCorruption() {
+        return new CorruptedStateException("the index of an owner's holds");
+    }
+
+    private Index keepIndex(long owner) {
+        Index index = buildIndex(owner);
+        indexes.putValue(owner, index);
+        allocatedBytes.add(BYTES_PER_INDEX + (long) BYTES_PER_CHARGE * index.charges.size());
+        return index;
     }
 
     private Index buildIndex(long owner) {
         var index = new Index();
         store.heldByOwner.visitCarts(owner, 0, slot -> {
             store.loadCart(slot, storedCart);
-            index.charges.addAll(listCharges(storedCart));
-            index.cartCount++;
+            index.changeCart(listCharges(storedCart), 1);
             return true;
         });
         return index;
@@ -89,15 +144,20 @@ final class HeldCharges {
         for (int index = 0; index < cart.itemCount && !cart.isCredited; index++) {
             int groupSlot = getGroupSlot(cart, index);
             if (groupSlot != 0 && !hasGroup(charges, groupSlot)) {
-                int seatCount = 0;
-                for (int other = index; other < cart.itemCount; other++) {
-                    seatCount += getGroupSlot(cart, other) == groupSlot ? PackedItem.getCount(cart.items[other]) : 0;
-                }
-                charges.add(
+                int seatCount = countCartSeats(cart, groupSlot);
+charges.add(
                         new Charge(groupSlot, cart.deadlineMs, cart.cartId, cart.createdAtMs, cart.slot, seatCount));
             }
         }
         return charges;
+    }
+
+    private int countCartSeats(Cart cart, int groupSlot) {
+        int seatCount = 0;
+        for (int index = 0; index < cart.itemCount; index++) {
+            seatCount += getGroupSlot(cart, index) == groupSlot ? PackedItem.getCount(cart.items[index]) : 0;
+        }
+        return seatCount;
     }
 
     private static boolean hasGroup(List<Charge> charges, int groupSlot) {
@@ -116,31 +176,31 @@ final class HeldCharges {
         }
         store.loadCart(cart.slot, storedCart);
         if (storedCart.state == CartState.HELD) {
-            List<Charge> charges = listCharges(storedCart);
-            charges.forEach(index.charges::remove);
-            allocatedBytes.add((long) -BYTES_PER_CHARGE * charges.size());
-            if (--index.cartCount == 0) {
+            changeIndex(index, storedCart, -1);
+            if (index.cartCount == 0) {
                 indexes.removeValue(cart.owner, index);
+                allocatedBytes.add(-BYTES_PER_INDEX);
             }
         }
+    }
+
+    private void changeIndex(Index index, Cart cart, int sign) {
+        List<Charge> charges = listCharges(cart);
+        index.changeCart(charges, sign);
+        allocatedBytes.add((long) sign * BYTES_PER_CHARGE * charges.size());
     }
 
     /** Must follow each storing of a held cart. */
     void addCart(Cart cart) {
         Index index = indexes.findValue(cart.owner);
         if (index != null) {
-            List<Charge> charges = listCharges(cart);
-            index.charges.addAll(charges);
-            index.cartCount++;
-            allocatedBytes.add((long) BYTES_PER_CHARGE * charges.size());
-        } else if (CatalogKeys.hashId(cart.cartId + cart.slot) % SAMPLE_INTERVAL == 0 && hasManyCarts(cart.owner)) {
-            Index newIndex = buildIndex(cart.owner);
-            indexes.putValue(cart.owner, newIndex);
-            allocatedBytes.add((long) BYTES_PER_CHARGE * newIndex.charges.size());
-        }
-    }
+            changeIndex(index, cart, 1);
+} else if (CatalogKeys.hashId(cart.cartId + cart.slot) % SAMPLE_INTERVAL == 0 && hasManyCarts(cart.owner)) {
+            keepIndex(cart.owner);
+}
+}
 
-    private boolean hasManyCarts(long owner) {
+private boolean hasManyCarts(long owner) {
         int[] cartCount = {0};
         store.heldByOwner.visitCarts(owner, 0, _ -> ++cartCount[0] <= MAX_SCANNED_CARTS);
         return cartCount[0] > MAX_SCANNED_CARTS;

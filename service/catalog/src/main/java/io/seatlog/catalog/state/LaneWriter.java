@@ -67,12 +67,10 @@ final class LaneWriter {
         changedDefinitions.pushValue(event.getSlot());
     }
 
-    void addCounts(long owner, int groupSlot, int heldDifference, int boughtDifference) {
-        tables.counts.addCounts(owner, groupSlot, heldDifference, boughtDifference);
-        if (boughtDifference != 0) {
-            changedCounts.pushValue(groupSlot);
-            changedCounts.pushValue(owner);
-        }
+    void addBoughtSeats(long owner, int groupSlot, int difference) {
+        tables.counts.addBoughtSeats(owner, groupSlot, difference);
+        changedCounts.pushValue(groupSlot);
+        changedCounts.pushValue(owner);
     }
 
     /** Marks commute, so each lane sets its own when it ends. */

@@ -8,17 +8,16 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * The held and the bought seats of each (owner, limit group), under the owner's key. A record has the bought seats, since
- * they outlive transfers and archiving; the held ones follow from the carts.
+ * The bought seats of each (owner, limit group), under the owner's key. They outlive transfers and archiving, unlike the {@link HeldCharges}.
  *
  * <p>Each of the {@link Segments} starts with its size. An entry is two words with parity bits: the owner, and then the
- * group's slot and both counts.
+ * group's slot and the count.
  */
 final class LimitCounts implements RecordTable {
     private static final int COUNT_BITS = 19;
     private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
 
-    private static final int GROUP_SHIFT = 2 * COUNT_BITS;
+    private static final int GROUP_SHIFT = COUNT_BITS;
     private static final int HEADER_WORDS = 2;
     private static final int MIN_CAPACITY = 4;
 
@@ -48,19 +47,9 @@ final class LimitCounts implements RecordTable {
         return allocatedBytes.sum() + changedKeys.getAllocatedBytes();
     }
 
-    /** Returns the bought and the held seats, including expired holds that were not credited yet. */
-    int getTotalCount(long owner, int groupSlot) {
-        long value = findValue(owner, groupSlot);
-        return getBoughtCount(value) + getHeldCount(value);
-    }
-
-    int getHeldCount(long owner, int groupSlot) {
-        return getHeldCount(findValue(owner, groupSlot));
-    }
-
-    private long findValue(long owner, int groupSlot) {
+    int getBoughtCount(long owner, int groupSlot) {
         long[] segment = segments[getSegmentIndex(owner)];
-        return Parity.getLong(segment, findPosition(segment, owner, groupSlot) + 1);
+        return getBoughtCount(Parity.getLong(segment, findPosition(segment, owner, groupSlot) + 1));
     }
 
     /** Loads the segments' headers, and then their entries. A probe often continues in the next line. */
@@ -77,10 +66,10 @@ final class LimitCounts implements RecordTable {
         return sum;
     }
 
-    /** A change of the bought count needs {@link #markCount}. */
-    void addCounts(long owner, int groupSlot, int heldDifference, int boughtDifference) {
+    /** The caller must also call {@link #markCount}. */
+ void addBoughtSeats(long owner, int groupSlot, int difference) {
         if (!groups.isRetired(groupSlot)) {
-            changeEntry(owner, groupSlot, heldDifference, boughtDifference);
+            changeEntry(owner, groupSlot, difference);
         }
     }
 
@@ -89,20 +78,20 @@ final class LimitCounts implements RecordTable {
         changedKeys.pushValue(groupSlot);
     }
 
-    private void changeEntry(long owner, int groupSlot, int heldDifference, int boughtDifference) {
+    private void changeEntry(long owner, int groupSlot, int difference) {
         long[] segment = ensureCapacity(getSegmentIndex(owner));
         int position = findPosition(segment, owner, groupSlot);
         long value = Parity.getLong(segment, position + 1);
-        long heldCount = getHeldCount(value) + (long) heldDifference;
-        long boughtCount = getBoughtCount(value) + (long) boughtDifference;
-        if (((heldCount | boughtCount) & ~COUNT_MASK) != 0) {
-            throw new IllegalStateException("owner %d would have %d held and %d bought seats in limit group %d"
-                    .formatted(owner, heldCount, boughtCount, groups.getId(groupSlot)));
+        
+        long boughtCount = getBoughtCount(value) + (long) difference;
+        if ((boughtCount & ~COUNT_MASK) != 0) {
+            throw new IllegalStateException("owner %d would have  %d bought seats in limit group %d"
+                    .formatted(owner, boughtCount, groups.getId(groupSlot)));
         }
         Parity.addLong(segment, 0, value == 0 ? 1 : 0);
         Parity.setLong(segment, position, owner);
 
-        setValue(segment, position, (long) groupSlot << GROUP_SHIFT | heldCount << COUNT_BITS | boughtCount);
+        setValue(segment, position, (long) groupSlot << GROUP_SHIFT  | boughtCount);
     }
 
     /** Removes the entry if it has no count. */
@@ -129,10 +118,6 @@ final class LimitCounts implements RecordTable {
 
     private static int getBoughtCount(long value) {
         return (int) value & COUNT_MASK;
-    }
-
-    private static int getHeldCount(long value) {
-        return (int) (value >>> COUNT_BITS) & COUNT_MASK;
     }
 
     private static int getGroupSlot(long value) {
@@ -283,7 +268,7 @@ final class LimitCounts implements RecordTable {
                             sink,
                             owners[index],
                             groupSlots[index],
-                            getBoughtCount(findValue(owners[index], groupSlots[index])));
+                            getBoughtCount(owners[index], groupSlots[index]));
                 }
             }
         }
@@ -312,7 +297,7 @@ final class LimitCounts implements RecordTable {
         while (block.getRemaining() > 0) {
             long owner = block.readVarint();
             int groupSlot = groups.getOrCreateSlot(block.readSignedVarint());
-            changeEntry(owner, groupSlot, 0, (int) block.readVarint() - getTotalCount(owner, groupSlot));
+            changeEntry(owner, groupSlot, (int) block.readVarint() - getBoughtCount(owner, groupSlot));
         }
     }
 }

@@ -47,7 +47,7 @@ final class TicketLimits {
         if (cart.isCredited) {
             raiseOwnerTime(cart);
         }
-        chargeCart(cart, 1);
+        
         writer.heldCharges.addCart(cart);
     }
 
@@ -55,7 +55,7 @@ final class TicketLimits {
         if (cart.isCredited) {
             tables.ownerTimes.removeValue(cart.owner, Parity.encodeLong(cart.deadlineMs));
         }
-        chargeCart(cart, -1);
+        
         writer.heldCharges.removeCart(cart);
     }
 
@@ -106,7 +106,7 @@ final class TicketLimits {
         for (int index = 0; needsCredit && index < groupCount; index++) {
             for (Charge charge : listExpiredCharges(owner, index, nowMs)) {
                 tables.carts.store.loadCart(charge.cartSlot(), otherCart);
-                chargeCart(otherCart, -1);
+                
                 raiseOwnerTime(otherCart);
                 writer.creditCart(otherCart);
             }
@@ -115,33 +115,23 @@ final class TicketLimits {
 
     private int computeExcess(long owner, int index) {
         tables.reportOwnerAccess(owner);
-        return tables.counts.getTotalCount(owner, groupSlots[index])
-                + demands[index]
+        return tables.counts.getBoughtCount(owner, groupSlots[index]) + (int) writer.heldCharges.countSeats(owner, groupSlots[index]) + demands[index]
                 - tables.groups.getTicketLimit(groupSlots[index]);
     }
 
     /** Returns the holds to credit for the excess of the demand at {@code index}. They may not suffice. */
     private List<Charge> listExpiredCharges(long owner, int index, long nowMs) {
         int excess = computeExcess(owner, index);
-        return excess <= 0 || excess > tables.counts.getHeldCount(owner, groupSlots[index])
+        return excess <= 0 || excess > writer.heldCharges.countSeats(owner, groupSlots[index])
                 ? List.of()
                 : writer.heldCharges.listExpiredCharges(owner, groupSlots[index], nowMs, excess);
     }
 
-    /** Adds a cart to its owner's counts, or subtracts it with a {@code sign} of -1. */
-    void chargeCart(Cart cart, int sign) {
-        boolean isHeld = cart.state == CartState.HELD;
-        for (int index = 0; index < cart.itemCount && !cart.isCredited; index++) {
-            chargeItem(cart.owner, cart.items[index], isHeld ? sign : 0, isHeld ? 0 : sign);
-        }
-    }
-
-    void chargeItem(long owner, long item, int heldSign, int boughtSign) {
+    /** Adds a sold item to its buyer's count, or subtracts it with a {@code sign} of -1. Held items need no call. */
+    void chargeSale(long owner, long item, int sign) {
         if (PackedItem.hasFlag(item, PackedItem.CHARGED)) {
             tables.reportOwnerAccess(owner);
-            int seatCount = PackedItem.getCount(item);
-            int groupSlot = tables.events.peekItemEvent(item).getGroupSlot();
-            writer.addCounts(owner, groupSlot, heldSign * seatCount, boughtSign * seatCount);
+            writer.addBoughtSeats(owner, tables.events.peekItemEvent(item).getGroupSlot(), sign * PackedItem.getCount(item));
         }
     }
 }
