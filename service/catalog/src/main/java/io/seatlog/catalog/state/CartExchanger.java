@@ -44,8 +44,8 @@ final class CartExchanger {
         }
         limits.creditExpiredHolds(oldCart.owner, named.getTimeMs());
         if (oldCart.wasSold()) {
- moveCharges(oldCart, keptCount);
-}
+            moveCharges(oldCart, keptCount);
+        }
         moveBetweenEvents(named, oldCart);
         newCart.raiseVersion();
         writer.saveCart(newCart);
@@ -107,7 +107,7 @@ final class CartExchanger {
     }
 
     private void moveCharges(Cart oldCart, int keptCount) {
-        
+
         for (int index = 0; index < oldCart.itemCount; index++) {
             long item = oldCart.items[index];
             if (CartItems.isActive(oldCart, item, tables.accessEvent(item))) {

@@ -124,8 +124,8 @@ final class CartExecutor {
         if (failure == null) {
             limits.creditExpiredHolds(cart.owner, named.getTimeMs());
             for (int index = 0; cart.wasSold() && index < cart.itemCount; index++) {
- limits.chargeSale(cart.owner, cart.items[index], 1);
-}
+                limits.chargeSale(cart.owner, cart.items[index], 1);
+            }
             writer.saveCart(cart);
             for (int index = 0; index < named.getCount(); index++) {
                 occupancy.addCart(named.getEventAt(index), cart);
@@ -186,7 +186,6 @@ final class CartExecutor {
 
     private void releaseCart() {
 
-        
         occupancy.reclaimCart(cart);
         cart.state = CartState.RELEASED;
         cart.deadlineMs = 0;

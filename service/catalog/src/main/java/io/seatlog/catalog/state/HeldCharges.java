@@ -1,13 +1,13 @@
 package io.seatlog.catalog.state;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.command.CorruptedStateException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
@@ -23,7 +23,7 @@ final class HeldCharges {
     private static final int SAMPLE_INTERVAL = 64;
 
     private static final int BYTES_PER_INDEX = 400;
- private static final int BYTES_PER_CHARGE = 160;
+    private static final int BYTES_PER_CHARGE = 160;
     private static final Comparator<Charge> ORDER = Comparator.comparingInt(Charge::groupSlot)
             .thenComparingLong(Charge::deadlineMs)
             .thenComparingLong(Charge::cartId)
@@ -35,7 +35,7 @@ final class HeldCharges {
     /** Exists until its owner has no held cart. */
     static final class Index {
         private final NavigableSet<Charge> charges = new TreeSet<>(ORDER);
-        
+
         /** By group slot, with parity bits. */
         private final Map<Integer, Long> seatCounts = new HashMap<>();
 
@@ -145,7 +145,7 @@ final class HeldCharges {
             int groupSlot = getGroupSlot(cart, index);
             if (groupSlot != 0 && !hasGroup(charges, groupSlot)) {
                 int seatCount = countCartSeats(cart, groupSlot);
-charges.add(
+                charges.add(
                         new Charge(groupSlot, cart.deadlineMs, cart.cartId, cart.createdAtMs, cart.slot, seatCount));
             }
         }
@@ -195,12 +195,12 @@ charges.add(
         Index index = indexes.findValue(cart.owner);
         if (index != null) {
             changeIndex(index, cart, 1);
-} else if (CatalogKeys.hashId(cart.cartId + cart.slot) % SAMPLE_INTERVAL == 0 && hasManyCarts(cart.owner)) {
+        } else if (CatalogKeys.hashId(cart.cartId + cart.slot) % SAMPLE_INTERVAL == 0 && hasManyCarts(cart.owner)) {
             keepIndex(cart.owner);
-}
-}
+        }
+    }
 
-private boolean hasManyCarts(long owner) {
+    private boolean hasManyCarts(long owner) {
         int[] cartCount = {0};
         store.heldByOwner.visitCarts(owner, 0, _ -> ++cartCount[0] <= MAX_SCANNED_CARTS);
         return cartCount[0] > MAX_SCANNED_CARTS;

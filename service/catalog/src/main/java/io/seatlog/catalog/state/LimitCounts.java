@@ -67,7 +67,7 @@ final class LimitCounts implements RecordTable {
     }
 
     /** The caller must also call {@link #markCount}. */
- void addBoughtSeats(long owner, int groupSlot, int difference) {
+    void addBoughtSeats(long owner, int groupSlot, int difference) {
         if (!groups.isRetired(groupSlot)) {
             changeEntry(owner, groupSlot, difference);
         }
@@ -82,7 +82,7 @@ final class LimitCounts implements RecordTable {
         long[] segment = ensureCapacity(getSegmentIndex(owner));
         int position = findPosition(segment, owner, groupSlot);
         long value = Parity.getLong(segment, position + 1);
-        
+
         long boughtCount = getBoughtCount(value) + (long) difference;
         if ((boughtCount & ~COUNT_MASK) != 0) {
             throw new IllegalStateException("owner %d would have  %d bought seats in limit group %d"
@@ -91,7 +91,7 @@ final class LimitCounts implements RecordTable {
         Parity.addLong(segment, 0, value == 0 ? 1 : 0);
         Parity.setLong(segment, position, owner);
 
-        setValue(segment, position, (long) groupSlot << GROUP_SHIFT  | boughtCount);
+        setValue(segment, position, (long) groupSlot << GROUP_SHIFT | boughtCount);
     }
 
     /** Removes the entry if it has no count. */
@@ -265,10 +265,7 @@ final class LimitCounts implements RecordTable {
             for (int index = 0; index < count; index++) {
                 if (!groups.isRetired(groupSlots[index])) {
                     writeRecord(
-                            sink,
-                            owners[index],
-                            groupSlots[index],
-                            getBoughtCount(owners[index], groupSlots[index]));
+                            sink, owners[index], groupSlots[index], getBoughtCount(owners[index], groupSlots[index]));
                 }
             }
         }
@@ -294,10 +291,26 @@ final class LimitCounts implements RecordTable {
 
     @Override
     public void restoreBlock(ByteReader block) {
+        long[] owners = new long[Prefetching.WINDOW_SIZE];
+        int[] ownerHashes = new int[owners.length];
+        int[] groupSlots = new int[owners.length];
+        int[] boughtCounts = new int[owners.length];
+
         while (block.getRemaining() > 0) {
-            long owner = block.readVarint();
-            int groupSlot = groups.getOrCreateSlot(block.readSignedVarint());
-            changeEntry(owner, groupSlot, (int) block.readVarint() - getBoughtCount(owner, groupSlot));
+            int count = 0;
+            for (; count < owners.length && block.getRemaining() > 0; count++) {
+                owners[count] = block.readVarint();
+                ownerHashes[count] = CatalogKeys.hashId(owners[count]);
+                groupSlots[count] = groups.getOrCreateSlot(block.readSignedVarint());
+                boughtCounts[count] = (int) block.readVarint();
+            }
+            prefetching.consumeSum(loadEntries(ownerHashes, groupSlots, count));
+            for (int index = 0; index < count; index++) {
+                changeEntry(
+                        owners[index],
+                        groupSlots[index],
+                        boughtCounts[index] - getBoughtCount(owners[index], groupSlots[index]));
+            }
         }
     }
 }

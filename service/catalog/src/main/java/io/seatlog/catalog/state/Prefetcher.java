@@ -111,7 +111,9 @@ final class Prefetcher {
     private long loadRoots() {
         long sum = store.cartsById.loadEntries(cartHashes, cartCount);
         for (int index = 0; index < cartCount; index++) {
-            sum += store.heldByOwner.loadBucket(ownerHashes[index]) + tables.ownerTimes.loadGroup(ownerHashes[index]) + tables.chargeIndexes.loadGroup(ownerHashes[index]);
+            sum += store.heldByOwner.loadBucket(ownerHashes[index])
+                    + tables.ownerTimes.loadGroup(ownerHashes[index])
+                    + tables.chargeIndexes.loadGroup(ownerHashes[index]);
         }
         for (int index = 0; index < soldCount; index++) {
             sum += store.soldByOwner.loadBucket(ownerHashes[soldCarts[index]]);
@@ -167,7 +169,7 @@ final class Prefetcher {
             groupSlots[count] = groupSlot;
             limitedOwnerHashes[count] = ownerHashes[cartIndexes[index]];
             // Only new items and sales need a count.
- count += Math.min(1, groupSlot) & (sellingFlags[cartIndexes[index]] | ~sections[index] >>> 31);
+            count += Math.min(1, groupSlot) & (sellingFlags[cartIndexes[index]] | ~sections[index] >>> 31);
         }
         long sum = 0;
         for (int index = 0; index < count; index++) {

@@ -1,6 +1,5 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.state.HeldCharges.Charge;
 import java.util.Arrays;
 import java.util.List;
@@ -47,7 +46,7 @@ final class TicketLimits {
         if (cart.isCredited) {
             raiseOwnerTime(cart);
         }
-        
+
         writer.heldCharges.addCart(cart);
     }
 
@@ -55,7 +54,7 @@ final class TicketLimits {
         if (cart.isCredited) {
             tables.ownerTimes.removeValue(cart.owner, Parity.encodeLong(cart.deadlineMs));
         }
-        
+
         writer.heldCharges.removeCart(cart);
     }
 
@@ -106,7 +105,7 @@ final class TicketLimits {
         for (int index = 0; needsCredit && index < groupCount; index++) {
             for (Charge charge : listExpiredCharges(owner, index, nowMs)) {
                 tables.carts.store.loadCart(charge.cartSlot(), otherCart);
-                
+
                 raiseOwnerTime(otherCart);
                 writer.creditCart(otherCart);
             }
@@ -115,7 +114,9 @@ final class TicketLimits {
 
     private int computeExcess(long owner, int index) {
         tables.reportOwnerAccess(owner);
-        return tables.counts.getBoughtCount(owner, groupSlots[index]) + (int) writer.heldCharges.countSeats(owner, groupSlots[index]) + demands[index]
+        return tables.counts.getBoughtCount(owner, groupSlots[index])
+                + (int) writer.heldCharges.countSeats(owner, groupSlots[index])
+                + demands[index]
                 - tables.groups.getTicketLimit(groupSlots[index]);
     }
 
@@ -131,7 +132,8 @@ final class TicketLimits {
     void chargeSale(long owner, long item, int sign) {
         if (PackedItem.hasFlag(item, PackedItem.CHARGED)) {
             tables.reportOwnerAccess(owner);
-            writer.addBoughtSeats(owner, tables.events.peekItemEvent(item).getGroupSlot(), sign * PackedItem.getCount(item));
+            writer.addBoughtSeats(
+                    owner, tables.events.peekItemEvent(item).getGroupSlot(), sign * PackedItem.getCount(item));
         }
     }
 }
