@@ -17,6 +17,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Which events the live page lists](busiest-events.md)
 - [The interfaces of the catalog](catalog-api.md)
 - [The speed of the catalog's executor](catalog-executor.md)
+- [Executing the catalog in lanes](catalog-lanes.md)
 - [Keeping the catalog within the heap](catalog-memory.md)
 - [The catalog's state machine](catalog-state.md)
 - [Catching up](catch-up.md)

@@ -64,7 +64,7 @@ I expected a quarter from the following changes together, and measured 5% side b
 check value of independent products, one prefetch stage less, rarer compaction of hold queues, and paths without lists and sorting for one item.
 
 What remains is flat: 35% waits in prefetches, 9% decodes, and the rest is spread over dozens of methods at under 3% each. A command thus costs about twice
-what its memory accesses alone would. The next factor needs a second executing thread, or commands and results that are never objects. Neither is built.
+what its memory accesses alone would. The next factor needs a second executing thread, or commands and results that are never objects. [Lanes](catalog-lanes.md) later added both, and replaced the window, the prefetch list and the hold queue.
 
 Rarer compaction made each pass over the hot event's queue longer, by my estimate 4 ms, so a step now examines 48 entries.
 

@@ -1,0 +1,83 @@
+# Executing the catalog in lanes
+
+## Problem
+
+[One executor thread](catalog-executor.md) saturated at 350,000 commands/s of the platform workload, against a target of 600,000 with half of them on one event. Small changes had gained 5%.
+
+The figures below are from a virtual Intel Xeon at 2.5 GHz whose other cores were busy, unless noted. Its speed varied by half within minutes, so each comparison
+ran both versions at once or in turn. A random load there takes 140 ns, or 10 to 20 ns if many overlap.
+
+| Share of one thread's 2.2 µs | % |
+|---|---|
+| Decoding, checking keys, encoding the result | 13 |
+| Prefetching | 22 |
+| Seats, deadlines and control flow | 28 |
+| Index by ID, cells, index by owner, limit counts | 23 |
+| Cleanup | 4 |
+| Checkpoints | 9 |
+
+## Options
+
+The hot event's commands are serial, so no split by keys gains more than a factor of two on the execution. Only the last option was built; the others' figures are estimates from the profile.
+
+| Option | Executor's share of the old time | Verdict |
+|---|---|---|
+| One leaner thread | 55% | The flat commands below show that even this was too hopeful. |
+| A pipeline by table: events on one thread, carts and owners on others | 45%, and 60% with 250,000 events | Three threads in lockstep, which spin, and need a bypass for a cart that is still in the pipeline. |
+| Lanes by event, with a lock or a CAS per table access | 50% | Each lock's line moves between cores, and the tables' layout would depend on timing. |
+| Lanes by event, with the tables' writes in a second phase | 50% | Two barriers per window, which ends at each repeated owner. |
+| **Lanes by event and by table segment** | 45% | Chosen: no lock and no second phase, and the executors' logic stays as it was. |
+
+## Design
+
+- The index by ID and the limit counts have 16,384 segments, each an array that grows by itself. A cart's or an owner's segment is treated like a key.
+- `LaneScheduler` finds the connected components of up to 512 commands by union-find, from their keys alone, so it runs with the decoding on another thread.
+  The largest component takes lane 0, which the executor runs itself. It has 62% of the commands: the hot event, the events that its two-event carts link, and chance collisions.
+- The executor then runs each lane that no helper has started. Helpers park between windows. A batch of under 96 commands has one lane.
+- Each lane gets its free cells before the window starts, and keeps its own marks. So slots and checkpoint bytes do not depend on threads or timing.
+- A command must write nothing outside its keys, not even unsaved state. Three things did:
+  - An expiry set a flag in its cart. That now follows from the event's time.
+  - The heap of deadlines kept stale entries, and read arbitrary cells to drop them. `HoldTable` removes an entry when its hold ends, and finds expiries through a tree of lower bounds.
+  - Crediting an expired hold rewrote its cell. The flag now has its own half word.
+- Released carts are removed by a fourth task, in the segments that the window does not use.
+
+`CatalogLanesTest` compares real threads with the sequential model, and their checkpoints byte by byte. It fails when the scheduler ignores shared segments. It did not fail when the cleanup
+ignored them, so only review covers that rule. The simulator splits every batch, and runs the lanes in a random order.
+
+## Each change's gain
+
+`CatalogBenchmark` with 2,500 events, in ns per command. The helper threads' time is CPU time, and the rest is elapsed time.
+
+| Change | Before | After |
+|---|---|---|
+| Lanes, with the codecs on another thread | 1,322 on the executor | 729, and 655 in lanes and 295 in codecs |
+| Commands as flat words, results as bytes, and prefetch loops without a list | 1,564 and 1,523 per command of lane 0 | 1,359 and 1,387 |
+| Cleanup beside the lanes | 106 to 112 of cleanup on the executor | 12 to 15 |
+| Held seats counted from the owner's carts, not in the limit counts | 1,066 and 878 per command of lane 0 | 978 and 805 |
+
+The price is CPU time: about a quarter more in all, for the scheduling, the wake-ups and the headers of more segments.
+
+## Wrong guesses
+
+- I expected a third from flat commands, and first measured nothing. The benchmark let the executor sleep between batches, which made it up to 1.7 times slower and hid the difference.
+- I then blamed cache lines that move between cores. Switching variants every 100 windows in one process refuted that:
+
+| Variant, ns per command of lane 0 | Prefetch | Execution |
+|---|---|---|
+| Unchanged | 407 | 913 |
+| All lanes on one thread | 398 | 880 |
+| Prefetching twice | 587 | 929 |
+| No prefetch | 0 | 1,853 |
+| Prefetching 16 commands instead of 48 | 471 | 921 |
+
+So lane 0 waits for memory for about 220 ns, and spends the rest on instructions and mispredicted branches, in dozens of methods of under 8% each. Higher inlining limits, no loop
+optimizations and the parallel collector each changed it by less than the noise of 10%.
+
+## Stalls
+
+A sampler found the executor stopped for 70 ms in clearing the marks of limit counts, and for 35 ms in the cleanup, where the stack of tombstones doubled. Counts now have no marks, and stacks grow by pages.
+
+## Holds over a limit
+
+Such a hold listed all held carts of its owner, to find expired ones. An index by deadline for all carts would need two more links per cell. `HeldCharges` instead
+keeps one for each owner with over four held carts. It is built from a few hundred carts at most, because one hold in 64 checks its owner's count, chosen by its slot.
