@@ -12,10 +12,14 @@ The Java client and the HTTP route expand them to messages with one decoder.
 |---|---|---|---|
 | Repeated fields, from the builder ("Send every successful cart command in lossless columns") | 836 | 365 | |
 | The same bytes, written directly as an unknown field ("Encode the cart columns without protobuf builders") | 392 | 317 to 454 | Not over a long range; parsing was 76% of the client's I/O thread |
-| **Arrays of fixed-width integers in `bytes` fields** | | A copy | 2.0 to 2.4 million once warm; 1.4 to 2.1 in later runs on a busier host, and 1.0 to 1.4 in the first pass |
+| **Arrays of fixed-width integers in `bytes` fields** | 250 to 341 | 36 to 48 | 2.0 to 2.4 million once warm; 1.4 to 2.1 in later runs on a busier host, and 1.0 to 1.4 in the first pass |
 
 The arrays take about 115 bytes per change instead of 80, and need no unknown field. The first version stored a TTL in 32 bits, which 366 days exceed;
 random histories never drew one, so a test now uses the largest value of each field.
+
+The replica's one thread per stream is the limit: 83% busy at 1.6 million changes/s, with 28% of that in reading and decompressing. Reading the next block on another
+thread ("Read the next block of the feed ahead of a consumer") was rejected: 257, 282 and 253 ns against 250, 257 and 284 in alternating runs, and no clear gain through gRPC.
+Encoding several blocks at once is untried. So 2 million per second on carts holds only on a quiet host with compiled code.
 
 ## The writer
 
@@ -69,6 +73,12 @@ A history costs about 0.5 ms per block that has one of its changes, so a seat wi
 `bin/bench-feed away 400000 600` on 12 reserved cores, before these changes: of 240 million commands, 141,528,738 succeeded, 91 million failed, 101,313 had an unknown outcome and 7.3 million
 were refused. Only the four 10 s intervals around the power loss of all five replicas had less than 100% executed: 98, 0, 31 and 85%. Three feeds, two of them rebuilt, had the same
 141,571,335 changes, once and in order, and were read at once at 2.7 to 2.8 million per second each. A change took 28.1 bytes. An owner took at most 50 ms, and a history 96 ms.
+
+## Not measured
+
+The feed's share of p99 was not timed again, for lack of an idle machine; the last figure is 2.6 ms, from pairs that differ by -0.3 to 3.8. `bin/compare-feed` in
+"Experiment: switches for the feed and for reading ahead" alternates five pairs on two warm clusters. One profile of a replica at 400,000 commands/s, on saturated cores,
+had 6.3% of its samples in the feed's threads: 0.07 cores.
 
 ## Wrong guesses
 
