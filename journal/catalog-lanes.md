@@ -42,7 +42,7 @@ The hot event's commands are serial, so no split by keys gains more than a facto
 - Released carts are removed by a fourth task, in the segments that the window does not use.
 
 `CatalogLanesTest` compares real threads with the sequential model, and their checkpoints byte by byte. It fails when the scheduler ignores shared segments. It did not fail when the cleanup
-ignored them, so only review covers that rule. The simulator splits every batch, and runs the lanes in a random order.
+ignored them, so `LaneScheduleTest` checks that rule directly. The simulator splits every batch, and runs the lanes in a random order.
 
 ## Each change's gain
 
@@ -59,7 +59,7 @@ The price is CPU time: about a quarter more in all, for the scheduling, the wake
 
 ## Wrong guesses
 
-- I expected a third from flat commands, and first measured nothing. The benchmark let the executor sleep between batches, which made it up to 1.7 times slower and hid the difference.
+- I expected a third from flat commands, and first measured nothing. Only concurrent runs that timed lane 0 alone showed their 11%.
 - I then blamed cache lines that move between cores. Switching variants every 100 windows in one process refuted that:
 
 | Variant, ns per command of lane 0 | Prefetch | Execution |
