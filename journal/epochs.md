@@ -14,7 +14,7 @@ None of the rejected ones was built; the figures for them are estimates for roun
 | Change quorums in place, by timestamp | None | Visibility, recovery, leases, limits and the clock majority each need an argument across two quorum systems. |
 | Seal, save a snapshot, and `init` a new log from it | The save, and about 2 s of a cold start | Grows with the state. |
 | Seal, and run both epochs side by side | About none | Two cores share one state machine and one chunk store. A member whose old epoch cannot finish must switch between two sources of state, and back again if the new source fails. |
-| **Seal, and replace the core in the same log** | Three and a half round trips | Chosen. Founding is one log record; executor, table, files and marker continue. |
+| **Seal, and replace the core in the same log** | Three round trips | Chosen. Founding is one log record; executor, table, files and marker continue. |
 
 ## What trying to break it changed
 
@@ -41,3 +41,26 @@ and nothing executes before all that it covers is known, early execution include
 A cold core needs a probe, clock samples with a grace of 400 ms, a limit, and 600 ms to suspect a silent newcomer. A founder skips the probe, inherits its
 clock, and starts with the non-founders suspected. Commands that arrive meanwhile are held with their arrival time, since an aged request ID
 would cost a round trip to verify the clock.
+
+The slowest command is the first one that is held. In round trips between the replicas, from the end T of the epoch:
+
+| Step | Limit | First version | Now |
+|---|---|---|---|
+| The last instances are decided and executed | 1 | 1 | 1 |
+| f+1 members report that | 0.5 | 0.5 | 0.5 |
+| New heartbeats show a quorum and give clock samples | 0 | 1 | 0 |
+| The held commands commit | 1 | 1 | 1 |
+| Margin before T, timers and syncs; a Commit message while there are no leases | 0 | 0.2 | 0.4 |
+| Slowest answer in `EpochChangeTest`, at round trips of 200 ms | 500 ms | 736 ms | 582 ms |
+
+The totals are measured, and the steps follow from the messages. A founder now keeps the contacts and clock samples of the members that stay, and
+keeps the messages of peers that have started slightly earlier; without the latter, the first proposals would need a retransmission.
+
+The rest of the 1.4 s in `change-members` was distance. Among Sydney, Tokyo and Frankfurt, the clients of the two removed regions wait 380 ms for every command.
+Overlapping the report with the first commit would need votes in an epoch whose state may still be lost; I did not try it.
+
+## What grew with the state
+
+The change itself copies nothing. But it aborted a checkpoint in progress, whose cleared marks made the next one write every record and the whole
+deduplication table. A large state under load is nearly always being captured. The capture now continues, unless the capacity or the cluster version changes.
+In 400 seeds with the catalog, 430 captures crossed an epoch.
