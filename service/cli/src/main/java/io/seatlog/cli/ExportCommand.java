@@ -26,7 +26,11 @@ abstract class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         PrintWriter output = spec.commandLine().getOut();
-        writeCsv(new StateExport(content, output, spec.commandLine().getErr()::println));
+        writeCsv(new StateExport(content, output, notice -> {
+            // Both streams can go to one terminal or file, where the notice would split a buffered row.
+            output.flush();
+            spec.commandLine().getErr().println(notice);
+        }));
         if (OutputOptions.hasWriteError(output)) {
             throw new IOException("cannot write to standard output, so the export is incomplete");
         }
