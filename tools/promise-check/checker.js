@@ -259,12 +259,23 @@ function* checkProgress(requests, intervals) {
   }
 }
 
-/** No replica reports an unknown outcome, and a client that retries refusals gets a result. @param {History} history @returns {Violations} */
-function* checkRollingRestart({ calls, intervals }) {
+/** @param {History} history @param {Attempt} attempt */
+function isReaderUnreachable({ readerFaults = [] }, { replica, sentMs, endedMs = Infinity }) {
+  return readerFaults.some(
+    ({ reader, name, startMs, recoveredMs = Infinity }) =>
+      reader === replica && ['pause', 'cut-off'].includes(name) && startMs < endedMs && sentMs < recoveredMs,
+  );
+}
+
+/** No replica reports an unknown outcome, nor a reader that reaches one, and a client that retries refusals gets a result. @param {History} history @returns {Violations} */
+function* checkRollingRestart(history) {
+  const { calls, intervals } = history;
   for (const { startMs, endMs } of intervals.filter(({ kind }) => kind === 'restarts')) {
     const retried = mergeCalls(calls.filter((call) => call.retriesRefusals));
     const late = retried.filter((request) => request.endMs - request.attempts[0].sentMs > ANSWER_BOUND_MS);
-    const unknown = calls.filter(({ attempts }) => attempts.some(({ httpStatus }) => httpStatus === 504));
+    const unknown = calls.filter(({ attempts }) =>
+      attempts.some((attempt) => attempt.httpStatus === 504 && !isReaderUnreachable(history, attempt)),
+    );
     for (const request of [...late, ...unknown]) {
       const { sentMs } = request.attempts[0];
       if (startMs <= sentMs && sentMs < endMs)
