@@ -9,6 +9,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Admission under overload](admission.md)
 - [Giving up on a silent replica after 40 ms](announcement-deadline.md)
 - [Time per command in the applier](applier-speed.md)
+- [Taking work off the executor's thread](executor-pipeline.md)
 - [Backup and restore](backup-and-restore.md)
 - [The baseline](baseline.md)
 - [Isolated regions and random faults in the benchmark](bench-faults.md)

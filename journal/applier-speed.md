@@ -87,7 +87,7 @@ With the executor at 70 to 80% of a core at 2,500,000/s, one thread was the limi
 | Decode and hash on another thread | Not built: at most 18%, by the profile. |
 | Shard the seats | Not built: a command spans shards, and `StateMachine` promises one thread. |
 | Deduplicate on another thread, and insert IDs only with their results | Not built: every ID is probed twice, and batches in flight need a second table. |
-| **Deduplicate on another thread, with pending slots** | On main. |
+| **Deduplicate on another thread, with pending slots** | Chosen, and [later generalized](executor-pipeline.md). |
 
 An entry's address depends on the length of earlier results, so it is unknown when the ID is reserved. The slot then
 refers to the command in its decoded batch. A retry that finds such a slot gets its result in the last step, by which time

@@ -1,0 +1,56 @@
+# Taking work off the executor's thread
+
+## Problem
+
+The executor took 2.7 µs per platform command, 0.85 µs of it outside the catalog, and 600,000 commands/s allow 1.67. The [second thread](applier-speed.md#two-threads)
+did not help: it needed a backlog of 3 batches and 3,000 commands, and below 1,200,000 commands/s each own instance ended the backlog. At 400,000 offered it used 0.02 cores, beside an executor at 0.89.
+
+## Design
+
+A batch takes seven steps. Only two need the executor's thread.
+
+| Step | Needs | In order |
+|---|---|---|
+| Decode, and hash IDs and commands | Nothing | No |
+| Reserve the request IDs | The table | Yes |
+| Prepare: the state machine decodes and validates | Nothing | No |
+| Execute | The executor | Yes |
+| Encode the results, and sum their hashes | Nothing | No |
+| Store the results, record them for the checkpoint, match retries | The table | Yes |
+| Report to the listeners and the protocol | The executor | Yes |
+
+`BatchScheduler` gives each thread the ready step of the oldest batch. The executor takes any step for which it would wait, since a helper's wake-up takes from 30 µs to
+milliseconds on a busy host. Own results leave as soon as they are stored, so they no longer end a backlog.
+
+Helpers cost CPU time, so they start only for 3,000 commands, or for 200 while the executor is over 70% busy. A busy executor also stops executing early, and leaves replies to the protocol's thread.
+The simulator runs the same scheduler for every backlog of two batches, with helpers on its one thread.
+
+| Option | Verdict |
+|---|---|
+| The state machine on a thread of its own, fully asynchronous | Not built. A listener may read the state at each watermark, and captures, restores and epochs would each need a drain. |
+| Batches stay in flight between the executor's steps | Not built, for the first of those reasons. By calculation it saves the first and last steps of one batch per step: 0.3 ms, or under 1 ms of waiting at 600,000/s. |
+| Slices of 256 commands | Not built: a listener sees an instance in at most two calls, and the catalog's lanes need large windows. |
+| **The steps of one backlog overlap** | On main. |
+
+## Less work per command
+
+Versions took turns in one JVM, each in its own class loader: 120 turns of 100,000 commands of the reference workload, in batches of 2,000 on one thread. The machine is an Intel Xeon
+(Emerald Rapids, 2.1 GHz) with other load, about half as fast as the AMD machine of [the earlier figures](applier-speed.md). Median ns per command; only figures in one row compare.
+
+| Change | Executor's steps: before, after | Other steps: before, after |
+|---|---|---|
+| Seat pages of 8,192 seats instead of 1,024; main has 4,096, which wastes 2% of the collector's pages instead of 6% | 200, 191 | |
+| Seats decoded into arrays in the prepare step, and prefetched 128 commands at a time with both lines of a record | 191, 116 | 172, 212 |
+| All keys converted in one loop | 132, 127 | 240, 222 |
+| One probe for a new ID, and IDs in arrays | 134, 127 | 236, 199 |
+
+Finding a batch's commands without decoding their keys gains nothing in the applier, which needs them. It serves the transport's validation, the admission, the metrics and the overview page, and has no figure of its own.
+
+**Deflate** of the saved results took 85 ns per command at 2,000,000/s, 5% of a replica. A result's size and first 8 bytes repeat within a batch, so `ResultEntries` replaces them with the slot of a cache of 32.
+
+## Wrong guesses
+
+- **"Conflict detection with several keys and a hot one causes the 2.4 s after a kill."** A profile across a kill has no sample in the conflict index or the edge search: with lookahead every instance covers all earlier ones, also after a recovery.
+  The cause is saturation. A kill blocks execution for about 300 ms, and an executor at 85% needs 1.7 s to work that off, while admission refuses.
+- **"The stalls above 2,000,000/s are in the executor's code."** A sampler took the executor's stack whenever it had reported no batch for 8 ms. On a host without steal, the only stall in 24 s at 2,000,000/s was the checker's copy of all seats, after the load.
+  The run before it, with 6.6 cores of steal, fell to 1,200,000/s.
