@@ -110,9 +110,10 @@ final class DependencyGraph {
     void advanceKnown(TimestampVector through) {
         knownThrough = knownThrough.union(through);
         for (int coordinator = 0; coordinator < timelines.size(); coordinator++) {
-            var waiters = knownWaiters.get(coordinator).headMap(knownThrough.get(coordinator), true);
-            waiters.values().forEach(nodesToSearch::addAll);
-            waiters.clear();
+            var waiters = knownWaiters.get(coordinator);
+            while (!waiters.isEmpty() && waiters.firstKey() <= knownThrough.get(coordinator)) {
+                nodesToSearch.addAll(waiters.pollFirstEntry().getValue());
+            }
         }
     }
 
