@@ -23,6 +23,52 @@ which reported no progress until its end. So the instance store stayed full, new
 Now the executor reports progress every 50,000 commands, and a round of over 20 s is followed by another instead of an installation.
 At 100,000 commands/s, a second of changes takes about 0.15 s to fetch, but 0.4 s to execute.
 
+## The second rebuild
+
+The same scenario for 270 s, with the catalog's first parallel lanes, and with the table served from memory. The check was clean and complete.
+
+| Measure | Result |
+|---|---|
+| Start of the cluster, and loading | 269 s |
+| Executed in the peak | 360,000 to 430,000/s, with the executor 80 to 83% busy |
+| RSS at 100,000/s; in the peak | 12.7 GiB; 15.1 and 15.6 GiB on two replicas, and 17.2 GiB on the source of the transfer |
+| Heap after a major collection | 11.6 GB; 13.6 GB. One ran every 3 to 4 s in the peak and took 0.9 s; both collectors took 0.4 cores |
+| Disk bytes per command, without the feed's growth | 105 to 168 at 100,000/s, and 81 to 123 in the peak |
+| Virginia | 2.2 s until it read its files, 3.1 s to read them, 22.7 s to restore. The peak then began, and it served 86 s after its start |
+| Sao Paulo | Received 4.9 GB, at 31 MB/s and in the peak at 16 MB/s. Restored once, in 14.4 s. Voted 253 s after its first start, and served after 273 s |
+
+The run showed two faults, and one on separate machines showed a third.
+
+**Both ends of the transfer held 1.7 GB of instances for nothing.** The first round took minutes, so it was never going to be installed. The laggard now
+[discards](discarded-backlog.md) its instances once a round has fetched records for 20 s. Its heartbeats show that to the source, which releases its own. Rounds must now
+shrink by a third in bytes instead of in time, since a laggard that has discarded cannot change its mind.
+
+**Virginia had no quorum for 3.5 s while it caught up.** Its executor's queue exceeded the share of all queues, so it dropped every message until the next step began. A quorum that
+needs such a replica waits as long. The instance store holds those proposals anyway, so that queue now counts only while the store is full (`SlowLaggardTest`).
+
+**The warm-up ran during the restore** when all replicas restarted at once. A quorum's long delay counts as an overload, which is a serving state. One replica on 4 cores restored 20,000,000 carts
+in 32.3 s beside the warm-up, and in 8.5 s without it; one run each. A restoring replica is now `CATCHING_UP`.
+
+## What keeps a restart above 30 s
+
+A restart takes about 5 s to start and read, the restore, and the backlog. The backlog has the checkpoint's age, the downtime and those two phases, and shrinks by the executor's rate less the load.
+
+| Load, for an executor of 550,000/s | Restore on busy cores | Backlog of 43 s | Sum |
+|---|---|---|---|
+| 100,000/s | 23 s | 10 s | 38 s |
+| 400,000/s | 23 s | 115 s | 143 s |
+
+The table is computed; Virginia caught up at 500,000 to 560,000/s. So at the peak no faster restore helps: 30 s would need an executor of over three times the load, or a way to apply a peer's deltas to the running state.
+
+The restore takes 1.5 µs of CPU per cart. In a profile, decoding and inserting the carts was 38%, the seat bitmaps 24%, the index by owner 18%, the limit counts 8% and the verification 4%.
+Each step waits for cache misses, five to seven per cart in all, which at 100 ns with overlap gives a limit of 0.6 µs. Not built:
+
+| Option | Estimated gain | Why not |
+|---|---|---|
+| Skip the records of a delta that a later image has | 15% of the restore | Each table would need to know the age of each partition |
+| Renew twice as many bytes of images | 17%, and a quarter of a transfer | A fifth more disk bytes, and more time of the executor |
+| Restore while the log is read | 3 s | Damage that is found later would have to undo the restore |
+
 ## The start
 
 A log of one retry window was read twice, one segment at a time, at 140 MB/s on two cores. That would have been 35 s at the peak rate. It is now read once, with up to eight segments

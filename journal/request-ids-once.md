@@ -26,7 +26,21 @@ Its longer turns pad the log less, so the figure can be higher on an idle one. I
 - The source's first part thus comes later. A laggard used to ask the next peer after 1.2 s, which would now make all of them write their tables at once. It waits 1 s more
   per 50 MB of the source's table. On a disk with 50 MB/s, a transfer at the reference load thus starts about 25 s later than before; that is computed, not measured.
 
+The last two costs were [removed later](#serving-the-table-from-memory), except for the first checkpoint after a start.
+
 A table of up to 32 MiB is saved whole, so a small cluster's checkpoint depends on no log.
+
+## Serving the table from memory
+
+| Option | Verdict |
+|---|---|
+| Send the results and the source's log | More bytes than the table, and a second way to restore. Not built |
+| Serve from memory, and end a transfer whose chunks have expired | A slow link or backup would never finish. Not built |
+| **Serve from memory, and write only what expires meanwhile** | Chosen |
+
+A capture for a peer or a backup now yields two checkpoints: the usual one with results, and one that names the table's chunks on the heap (`SharedTableChunks`). The first part
+waits only for their hashes. The budget already had a quarter of the table for expired chunks; up to 256 MiB of them stay, which is 14 s at the peak, and the rest is written at the rate at which it expires.
+A transfer of minutes thus still writes most of the table, but in the background. Such a round no longer fetches it either. `SharedTableTest` counts the written bytes; the delay was not measured on processes.
 
 ## A trap
 
