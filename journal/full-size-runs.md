@@ -34,7 +34,7 @@ The same scenario for 270 s, with the catalog's first parallel lanes, and with t
 | RSS at 100,000/s; in the peak | 12.7 GiB; 15.1 and 15.6 GiB on two replicas, and 17.2 GiB on the source of the transfer |
 | Heap after a major collection | 11.6 GB; 13.6 GB. One ran every 3 to 4 s in the peak and took 0.9 s; both collectors took 0.4 cores |
 | Disk bytes per command, without the feed's growth | 105 to 168 at 100,000/s, and 81 to 123 in the peak |
-| Virginia | 2.2 s until it read its files, 3.1 s to read them, 22.7 s to restore. The peak then began, and it served 86 s after its start |
+| Virginia | 2.2 s until it read its files, 3.1 s to read them, 22.7 s to restore. The peak then began, and it served 86 s after its start; `bench` counted 145 s |
 | Sao Paulo | Received 4.9 GB, at 31 MB/s and in the peak at 16 MB/s. Restored once, in 14.4 s. Voted 253 s after its first start, and served after 273 s |
 
 The run showed two faults, and one on separate machines showed a third.

@@ -171,7 +171,10 @@ public final class Executor {
                 }
             }
             case ExecutorInput.RestoreSnapshot(Snapshot snapshot) -> restoreSnapshot(snapshot);
-            case ExecutorInput.DropInstances _ -> resetGraph(fence.getClosingSeal());
+            case ExecutorInput.DropInstances _ -> {
+                executeReadyInstances();
+                resetGraph(fence.getClosingSeal());
+            }
             case ExecutorInput.RaiseSumOrigin(long origin) -> accumulator.raiseOrigin(origin);
             case ExecutorInput.RetainSums retain -> accumulator.retainSums(retain.reportedCheckpoints());
             case ExecutorInput.Flush _ -> {

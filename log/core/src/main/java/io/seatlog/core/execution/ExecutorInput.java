@@ -55,7 +55,7 @@ public sealed interface ExecutorInput {
      */
     record StartEpoch(Seal seal, boolean hasState) implements ExecutorInput {}
 
-    /** Frees the instances that have not executed. No other instance follows before a {@link RestoreSnapshot}. */
+    /** Frees the instances that cannot execute. No other instance follows before a {@link RestoreSnapshot}. */
     record DropInstances() implements ExecutorInput {}
 
     /** Replaces all state. Every instance above the snapshot's watermark is delivered again afterwards. */
