@@ -69,6 +69,12 @@ Each step waits for cache misses, five to seven per cart in all, which at 100 ns
 | Renew twice as many bytes of images | 17%, and a quarter of a transfer | A fifth more disk bytes, and more time of the executor |
 | Restore while the log is read | 3 s | Damage that is found later would have to undo the restore |
 
+## Earlier formats
+
+For each of the three releases, three replicas executed 510,637 commands and were killed. Release 0.5.0 then started three times on each directory, and was killed as soon as a manifest changed:
+after each snapshot manifest, and after the first of the log. After the fourth start, the backups of all three replicas had the 92,000 sold seats and owners of the old release's backup, and none had fetched a snapshot.
+`MigrationTest` and `GoldenFilesTest` interrupt the two earlier storage formats at every disk operation.
+
 ## The start
 
 A log of one retry window was read twice, one segment at a time, at 140 MB/s on two cores. That would have been 35 s at the peak rate. It is now read once, with up to eight segments

@@ -108,6 +108,7 @@ final class EpochProcess extends SimulatedProcess {
     void stop() {
         super.stop();
         observer.coverage.addCount(Metric.SNAPSHOTS_INSTALLED_TOTAL, getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL));
+        observer.coverage.addCount(Metric.DISCARDED_BACKLOGS_TOTAL, getMetric(Metric.DISCARDED_BACKLOGS_TOTAL));
     }
 
     @Override
