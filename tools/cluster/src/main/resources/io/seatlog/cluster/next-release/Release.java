@@ -27,13 +27,13 @@ import java.util.TreeSet;
  * The difference of the second build in an upgrade test. In cluster version 2, a purchase stores its time in a new table of the
  * checkpoint, and a refund fails for an hour afterwards. The first build can execute and restore neither.
  */
-final class Release {
+public final class Release {
     private static final int PURCHASE_TIMES_VERSION = 2;
     private static final long REFUND_DELAY_MILLIS = 3_600_000;
 
     private Release() {}
 
-    static int getMaxClusterVersion() {
+    public static int getMaxClusterVersion() {
         return PURCHASE_TIMES_VERSION;
     }
 
@@ -61,6 +61,10 @@ final class Release {
                 case "execute" -> {
                     execute((Command) arguments[0], (long) arguments[1], (ByteWriter) arguments[2]);
                     return null;
+                }
+                case "createBatchProcessor" -> {
+                    // That of the inventory would bypass execute.
+                    return InvocationHandler.invokeDefault(proxy, method, arguments);
                 }
                 case "startEpoch" ->
                     hasPurchaseTimes = ((Epoch) arguments[0]).clusterVersion() >= PURCHASE_TIMES_VERSION;
