@@ -895,13 +895,14 @@ components:
           type: array
           items:
             type: object
-            required: [name, address, state, source]
+            required: [name, address, state, source, maxClusterVersion]
             properties:
               name: {type: string}
               address: {type: string, description: "HOST:PORT on which its HTTP API listens."}
               state: {enum: [STARTING, CATCHING_UP, SERVING, DISPUTED]}
               stalenessMs: {type: integer, format: int64, description: "Absent while it has no state."}
               source: {type: string, description: "The voter or reader whose feed it follows, or empty."}
+              maxClusterVersion: {type: integer, description: "The highest that its release can follow."}
     Members:
       type: object
       required: [clusterId, epoch, self, members]

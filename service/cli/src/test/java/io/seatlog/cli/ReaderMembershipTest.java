@@ -1,6 +1,7 @@
 package io.seatlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
 import io.seatlog.api.SeatState;
@@ -32,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A read replica with TLS, whose configuration file has only voters that were removed since. */
+/** A read replica through changes of the voters and of the cluster version. */
 @Timeout(240)
 @SuppressWarnings("NullAway.Init") // the test creates the deployment
 @Tag("slow")
@@ -71,6 +72,31 @@ class ReaderMembershipTest {
         }
         try (ReadReplica restarted = startReader()) {
             sellSeat(restarted, 3);
+        }
+    }
+
+    @Test
+    void readerThatIsTooOldBlocksTheFinalizationOrStops() throws Exception {
+        deployment = TestDeployment.createPlaintext(directory);
+        deployment.initializeReplicas();
+        for (String name : TestDeployment.NAMES) {
+            servers.put(name, SeatServer.start(deployment.config, name, directory.resolve(name), 2));
+        }
+        try (ReadReplica reader = startReader()) {
+            sellSeat(reader, 1);
+            TestDeployment.requireSuccess(runCommand("status", "--wait", "2m"));
+
+            assertThat(runCommand("upgrade", "finalize").errors())
+                    .containsPattern(
+                            "nothing has changed: .* the reader edge at .* supports cluster versions up to 1, not 2");
+        }
+        while (runCommand("upgrade", "finalize").exitCode() == ExitCode.REFUSED) {
+            Thread.sleep(500);
+        }
+
+        try (ReadReplica restarted = startReader()) {
+            assertThatThrownBy(restarted::awaitTermination)
+                    .hasMessageContaining("epoch 2 has the cluster version 2, but this binary supports at most 1");
         }
     }
 

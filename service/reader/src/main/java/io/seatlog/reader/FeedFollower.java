@@ -26,7 +26,6 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +47,7 @@ final class FeedFollower {
 
     private final ClusterConfig config;
     private final Inventory inventory;
-    private final IntSupplier getSeatCount;
+    private final VoterDirectory directory;
     private final ReaderClock clock;
     private final VoterPoller voters;
     private final CredentialSource credentials;
@@ -77,7 +76,7 @@ final class FeedFollower {
     FeedFollower(
             ClusterConfig config,
             Inventory inventory,
-            IntSupplier getSeatCount,
+            VoterDirectory directory,
             ReaderClock clock,
             VoterPoller voters,
             CredentialSource credentials,
@@ -87,7 +86,7 @@ final class FeedFollower {
             HeapGate heapGate) {
         this.config = config;
         this.inventory = inventory;
-        this.getSeatCount = getSeatCount;
+        this.directory = directory;
         this.clock = clock;
         this.voters = voters;
         this.credentials = credentials;
@@ -107,9 +106,10 @@ final class FeedFollower {
                 "reader_failures_total", "Failed attempts to load a backup or to follow a voter", failureCount::get);
     }
 
-    /** Runs until the thread is interrupted. */
+    /** Runs until the thread is interrupted, or the cluster version is too high. */
     void followVoters() throws InterruptedException {
         while (true) {
+            directory.requireSupportedVersion();
             Context.CancellableContext calls = Context.current().withCancellation();
             Context previous = calls.attach();
             try {
@@ -146,6 +146,7 @@ final class FeedFollower {
         sourceName = "the voters";
         Connection voter = voters.awaitNearestVoter(failedNames);
         sourceName = voter.name();
+        directory.requireSupportedVersion();
         if (!failedNames.add(sourceName)) {
             // All serving voters have failed, so another round starts.
             failedNames.retainAll(Set.of(sourceName));
@@ -228,7 +229,8 @@ final class FeedFollower {
         long checkedAgeMillis = measureAgeMillis(state);
         for (BlockStream.Item item = first; System.nanoTime() - endNanos < 0; item = blocks.takeBlock()) {
             clock.addClusterTime(item.clusterMicros());
-            inventory.getSeats().growSeats(getSeatCount.getAsInt());
+            directory.requireSupportedVersion();
+            inventory.getSeats().growSeats(directory.getSeatCount());
             heapGate.checkState();
             applyBlock(state, item.prepared());
             long elapsedNanos = System.nanoTime() - checkNanos;

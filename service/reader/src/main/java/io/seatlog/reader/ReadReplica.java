@@ -9,6 +9,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.server.FrontEnd;
+import io.seatlog.server.Release;
 import io.seatlog.server.catalog.ThreadLaneRunner;
 import io.seatlog.server.catalog.ViewReader;
 import io.seatlog.server.catalog.ViewRoutes;
@@ -145,7 +146,7 @@ public final class ReadReplica implements AutoCloseable {
             var follower = new FeedFollower(
                     config,
                     inventory,
-                    voters::getSeatCount,
+                    voters,
                     clock,
                     poller,
                     credentials,
@@ -193,6 +194,7 @@ public final class ReadReplica implements AutoCloseable {
         ReaderStatus.Builder reader = ReaderStatus.newBuilder()
                 .setName(name)
                 .setAddress(address)
+                .setMaxClusterVersion(Release.getMaxClusterVersion())
                 .setState(status.state().name())
                 .setSource(clock.getSourceName());
         Long lagMicros = status.metrics().get(Metric.EXECUTION_LAG_MICROS);

@@ -1,11 +1,14 @@
 package io.seatlog.reader;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.seatlog.api.members.Epoch;
 import io.seatlog.command.CheckValues;
 import io.seatlog.command.CorruptedStateException;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
+import io.seatlog.server.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +60,17 @@ final class VoterDirectory {
     /** Returns the seat count of the latest known epoch. */
     int getSeatCount() {
         return (int) epoch.getCapacityOrDefault(Setting.SEAT_COUNT.getKey(), config.getSeatCount());
+    }
+
+    /** Throws an {@link IllegalStateException} once the changes and backups may have rules or formats that this release lacks. */
+    void requireSupportedVersion() {
+        Epoch latest = epoch;
+        checkState(
+                latest.getClusterVersion() <= Release.getMaxClusterVersion(),
+                "epoch %s has the cluster version %s, but this binary supports at most %s; start a newer release",
+                latest.getNumber(),
+                latest.getClusterVersion(),
+                Release.getMaxClusterVersion());
     }
 
     /** Takes the epoch that a voter has reported, unless a later one is known. */

@@ -167,9 +167,10 @@ final class VoterPoller implements AutoCloseable {
                 .getEpoch(GetEpochRequest.getDefaultInstance());
         boolean isServing = status.getState().equals(LogStatus.State.SERVING.name())
                 || status.getState().equals(LogStatus.State.OVERLOADED.name());
-        setContact(
-                voter, new Contact(isServing ? connection : null, System.nanoTime() - startNanos, status.getState()));
+        long roundTripNanos = System.nanoTime() - startNanos;
+        // The follower must know the cluster version before it uses this voter.
         directory.addEpoch(status.getEpoch());
+        setContact(voter, new Contact(isServing ? connection : null, roundTripNanos, status.getState()));
     }
 
     /** Returns whether the voter had any. */

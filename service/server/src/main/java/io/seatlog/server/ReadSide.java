@@ -1,6 +1,7 @@
 package io.seatlog.server;
 
 import com.google.common.collect.Maps;
+import io.seatlog.api.readers.ReaderStatus;
 import io.seatlog.catalog.state.Catalog;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.CommandLog;
@@ -147,6 +148,10 @@ final class ReadSide implements AutoCloseable {
                 0,
                 Overview.SAMPLE_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
+    }
+
+    List<ReaderStatus> listReaders() {
+        return readers.listReaders();
     }
 
     /** Returns the time through which the disk has the whole feed, or 0. Does not block. */

@@ -4,11 +4,11 @@ import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.StateMachine;
 
 /** What this build can execute and store. The scenario rolling-upgrade makes a second build by replacing this class. */
-final class Release {
+public final class Release {
     private Release() {}
 
     /** Raise it with the first command or format that the previous release lacks, and use that only from this version on. */
-    static int getMaxClusterVersion() {
+    public static int getMaxClusterVersion() {
         return 1;
     }
 

@@ -151,7 +151,8 @@ public final class SeatServer implements AutoCloseable {
         services.add(GrpcService.create(new HistoryService(history), Access.allowScopes(Scope.ADMIN)));
         var readSide = new ReadSide(config, name, dataDirectory, inventory);
         services.addAll(readSide.listServices());
-        var epochSupport = new ServerEpochSupport(config, maxClusterVersion, readSide::getCompleteFeedMicros);
+        var epochSupport = new ServerEpochSupport(
+                config, maxClusterVersion, readSide::getCompleteFeedMicros, readSide::listReaders);
         Replica replica;
         try {
             replica = Replica.start(
@@ -222,7 +223,7 @@ public final class SeatServer implements AutoCloseable {
                 config.getRetryWindow(),
                 config.getMaxBatchCommands(),
                 Lookahead.valueOf(config.getLookahead().toUpperCase(Locale.ROOT)),
-                new ServerEpochSupport(config, Release.getMaxClusterVersion(), () -> 0));
+                new ServerEpochSupport(config, Release.getMaxClusterVersion(), () -> 0, List::of));
     }
 
     /**

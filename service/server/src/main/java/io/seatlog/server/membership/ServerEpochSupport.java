@@ -1,19 +1,26 @@
 package io.seatlog.server.membership;
 
+import io.seatlog.api.readers.ReaderStatus;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.EpochSupport;
 import io.seatlog.command.Member;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
- * Accepts the epochs that would be a valid configuration of this cluster.
+ * Accepts the epochs that would be a valid configuration of this cluster, and that its readers can follow.
  *
  * @param readFeedMicros returns the time through which this replica's disk has the whole change feed
  */
-public record ServerEpochSupport(ClusterConfig config, int maxClusterVersion, LongSupplier readFeedMicros)
+public record ServerEpochSupport(
+        ClusterConfig config,
+        int maxClusterVersion,
+        LongSupplier readFeedMicros,
+        Supplier<List<ReaderStatus>> listReaders)
         implements EpochSupport {
 
     @Override
@@ -39,6 +46,16 @@ public record ServerEpochSupport(ClusterConfig config, int maxClusterVersion, Lo
 
     @Override
     public Optional<String> findObjection(Epoch current, Epoch successor) {
+        for (ReaderStatus reader : listReaders.get()) {
+            if (successor.clusterVersion() > Math.max(current.clusterVersion(), reader.getMaxClusterVersion())) {
+                return Optional.of("the reader %s at %s supports cluster versions up to %d, not %d; upgrade or stop it"
+                        .formatted(
+                                reader.getName(),
+                                reader.getAddress(),
+                                reader.getMaxClusterVersion(),
+                                successor.clusterVersion()));
+            }
+        }
         Epoch promoted = successor.promoteLearners();
         try {
             config.withCapacity(successor.capacity())

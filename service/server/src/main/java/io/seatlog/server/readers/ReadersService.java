@@ -161,10 +161,15 @@ public final class ReadersService extends ReadersGrpc.ReadersImplBase implements
                 _ -> CompletableFuture.completedFuture(Response.createJson(HttpResponseStatus.OK, formatReaders())));
     }
 
+    /** Returns the readers that have called in the last seconds, by name. */
+    public List<ReaderStatus> listReaders() {
+        return List.copyOf(new TreeMap<>(readers.asMap()).values());
+    }
+
     private byte[] formatReaders() {
         return JsonCodec.formatObject(json -> {
             json.writeArrayPropertyStart("readers");
-            for (ReaderStatus reader : new TreeMap<>(readers.asMap()).values()) {
+            for (ReaderStatus reader : listReaders()) {
                 json.writeStartObject();
                 CatalogJson.writeFields(json, reader);
                 json.writeEndObject();
