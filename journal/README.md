@@ -79,6 +79,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [One pipeline for the server and the simulator](pipeline.md)
 - [Planted bugs in the core](planted-bugs.md)
 - [Runs of the promise check](promise-check-runs.md)
+- [Runs of the scenarios](scenario-runs.md)
 - [The comparison with Raft](raft-comparison.md)
 - [Read replicas](read-replicas.md)
 - [The speed of a reader](reader-throughput.md)

@@ -64,3 +64,22 @@ Overlapping the report with the first commit would need votes in an epoch whose 
 The change itself copies nothing. But it aborted a checkpoint in progress, whose cleared marks made the next one write every record and the whole
 deduplication table. A large state under load is nearly always being captured. The capture now continues, unless the capacity or the cluster version changes.
 In 400 seeds with the catalog, 430 captures crossed an epoch.
+
+The pause does not grow. Slowest answers of `change-members` on 32 idle cores, in ms. The columns were not run alternately, and the first predates other changes too.
+
+| Step | Numbered seats at 400,000/s, first version, three runs | The same now, one run | 50,000 events at 200,000/s with two readers, one run |
+|---|---|---|---|
+| Five to three | 1,361 to 1,390 | 811 | 907 |
+| Two learners | 901 to 918 | 951 | 957 |
+| Their promotion | 986 to 1,009 | 973 | 1,806, with the next step |
+| A kill, and a learner in place of that member | 1,235 to 1,287 | 861 | 2,480, and 83,671 refusals |
+| Five to three again | 848 to 925 | 694 | After the load |
+
+The two steps that start from three members did not gain. The learners of the large catalog needed 95 s, so the kill followed their promotion within a second,
+and the next change at once. That is not traced. The readers answered all 2,601,996 reads, at most 1.4 s old, and the history was clean.
+
+## What an upgrade test with readers showed
+
+- **A reader ignored the cluster version.** After a finalization it would have replayed changes by the old rules, and only its own release can stop that.
+  A connected reader that is too old now blocks the finalization, and any other stops when it hears of it.
+- **The second build had lost its difference.** Its proxy forwarded the new `createBatchProcessor`, which bypassed its `execute`.

@@ -59,4 +59,4 @@ At 400,000 commands/s on 32 cores, commit 86451b12. Every command executed, and 
 | Five to three again | at most 925, 848, 863 |
 
 One run of `rolling-upgrade` had a slowest answer of 705 ms over 12 restarts. A restart took 15 to 19 s and not the 11 s that I had assumed, so the load of 200 s
-ended before the last three and the finalization, and the run failed `late_faults`. The scenario now lasts 330 s, which has not been run.
+ended before the last three and the finalization, and the run failed `late_faults`. The scenario now lasts 330 s. [Later runs](scenario-runs.md) have the shorter pause.

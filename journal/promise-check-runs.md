@@ -1,5 +1,18 @@
 # Runs of the promise check
 
+## Release 0.5.0
+
+All with `--seed 1 --catalog --readers 2`.
+
+**Commit 58c5479d, `--faults all`, failed.** Its 16 cores were shared, at a load average of 55 to 249. 281,605 calls showed no wrong answer, but the run was aborted in its last fault, before the final reads.
+
+| Violation | Count | Cause |
+|---|---|---|
+| `WRONG_BACKUP` | 7 | The backups were right. `export-backup` printed a notice before it had flushed its rows, and the check reads both streams from one file. Fixed. |
+| `RESTART_FAILED_REQUEST` | 25 | Each was an unknown outcome at a reader that the check had paused or cut off. The check now allows exactly those. |
+| `SLOW_ANSWER`, up to 7.3 s | 52 | At load averages of 164 and 249. Not traced further. |
+| `RUN_ABORTED` | 1 | A restarted learner voted after over 60 s, of which it took 25 s to start and read its files. |
+
 ## Release 0.4.0
 
 On commit 702e484 of 0.4.0, one run of `--seed 2 --faults all --background-rate 400000` passes on 24 cores, with 432,294 calls and a slowest answer of 2.3 s.
