@@ -1,13 +1,59 @@
 # The speed of a reader
 
-## The roofline
+## The limit
 
-A single read is one `recv` and one `send` of about 1.4 KB, plus a share of `epoll_wait`. On loopback the sender also runs the receiver's
-TCP code. The estimate is 4 to 5 µs in the kernel, so at most about 220,000 reads/s per core, and as much again for the load generator.
-Each reader also applies every change, at the executor's 1.2 to 1.6 µs: 0.6 to 0.8 cores at 600,000 commands/s, of which about 85% are changes.
-So small readers waste cores, and 2,000,000 single reads/s from ten readers need about 35 cores with the generator, before any voter.
+A single read is one `recv` and one `send`, plus a share of `epoll_wait`. On loopback the sender also runs the receiver's TCP code.
+A C loop that answers each `recv` with constant bytes served 158,000/s of 1.4 KB on one vCPU of a 2.1 GHz Xeon, and 166,000/s of 0.6 KB: **6.3 µs**,
+97% of it in the kernel. Each reader also applies every change, which takes about a core at 600,000 commands/s. So 8 cores can serve at most
+1,100,000 reads/s, and small readers waste cores.
 
-## What was slow
+## One reader at the peak
+
+Five voters at 600,000 commands/s take most of a machine. So `bin/bench-one-reader` executes the workload once, and replays its backup and feed
+to an unmodified reader. The reader has 8 vCPUs, and wrk 4, of a machine whose other 20 were busy. The feed has no delay, so a real age is about 250 ms higher.
+
+| Build | Events | Transport | Reads/s | Bytes | Loop µs per read | p99 age, ms |
+|---|---|---|---|---|---|---|
+| Before, with `--max-staleness 100s` | 25,000 | HTTP | 443,958 | 1,410 | 14.0 | 5,867 |
+| After, compressing from the second use, profiled | 25,000 | HTTP | 397,577 | 676 | 12.1 | 121 |
+| The same | 25,000 | HTTPS | 232,877 | 690 | 20.6 | 190 |
+| The same with BoringSSL, not profiled | 25,000 | HTTPS | 291,043 | 686 | 16.6 | 155 |
+| After | 250,000 | HTTP | 518,013 | 830 | 9.2 | 107 |
+| After, profiled | 250,000 | HTTPS | 295,384 | 851 | 16.5 | 151 |
+
+**The old reader could not follow the peak under read load.** With the default bound of 5 s it would have refused the reads.
+
+At 250,000 events over HTTP, the 8 cores were: event loops 4.77, the follower 0.70, its lanes 0.43, its decoder 0.19, the feed's copy 0.19, the collector 0.18,
+the compiler 0.12 and idle 1.3. The loops take 1.5 times the limit per read, and the whole reader serves 0.47 of its limit.
+In the second row, the loops spent 55% in system calls, 13% compressing, 8% on the cache and on building maps, and 6% on the response.
+
+The triples are alternating runs of a 2-core reader, with 2,500 events and 30,000 commands/s.
+
+| Change | Why, and its own gain |
+|---|---|
+| A GET that repeats the connection's headers bypasses the decoder and the router | Loop µs per read: 11.4, 10.7 and 11.6 without it; 8.7, 7.8 and 7.4 with it. |
+| A table without recency instead of Guava's cache | A hit wrote to a shared queue: 5.4% of the loops before, 2.6% after. The old build took 11.6, 11.3 and 11.1 µs, so there is no gain on two cores. |
+| gzip, from a map's fifth use | It costs 0.8, 0.4 and 0.8 µs, and a response falls from 1,416 to 650 bytes. The shared part is compressed once, and each response appends its age as a stored block. |
+| A sequence lock per event | A quarter of the reads cannot be cached, since an unpopular event changes more often than it is read. Each took the monitor, which the follower now holds for a window of 512 commands. Not measured alone. |
+| A thread decodes and schedules the blocks | It takes 0.19 to 0.25 cores from the follower, which would otherwise need 0.9 to 1.1. |
+| A reader changes voters for its age only if it mostly waited for blocks | On 2 or 3 cores the follower fell behind while the compiler ran, and then got only 0.35 to 0.5 cores, since it dropped its stream and backed off every 2 s. That cause was read from the code. |
+| Refusals have no stack trace | The trace was 21% of the loops of a reader that refused everything. |
+| The backup is written and indexed in one pass, into a prefaulted heap | It was synced, and read and hashed twice more. 3.3 GB now take 10 s to download on loopback, and 13 s to restore. The old time was not measured. |
+
+Wrong guesses: at first the monitor was blamed for the starved follower, but the sequence lock alone left it at 0.5 cores. Reading without any lock,
+as a quick experiment, tore check values, so that the reader reloaded again and again. That is why any exception of an optimistic read repeats it under the monitor.
+
+### What stands in the way
+
+- **TLS.** The JDK's engine adds 7 µs per read, so HTTPS misses the aim of 50,000 reads/s per core. BoringSSL saved at most 4 µs, including cheaper handshakes, which would not reach it either.
+  It was not adopted: on the class path it also replaces the engine of every gRPC client, and no budget counts its native memory.
+- **The kernel.** io_uring was not built. It saves entries into the kernel, and `do_syscall_64` and `fdget` were 3% of the loops; the rest is TCP.
+- **Bytes.** A third of a compressed response is its headers. 200,000 reads/s take 170 MB/s with gzip, and 280 MB/s without.
+
+No warm-up was built. On 8 cores, the first 17 s after the start, 12 of them at the peak, had the same rate as the next 10 s, with a p99 of 8 to 36 ms.
+On 2 or 3 cores, the compiler's 25 s of CPU time make a reader fall behind at the peak.
+
+## What was slow at first
 
 | Cause | Remedy |
 |---|---|
@@ -21,10 +67,7 @@ These were measured only together, and on a host whose cores were several times 
 still busy, a pipelined read took 274 µs of the loop before, and 38 µs after. Once compiled it took 12 to 15 µs there, with a flat profile: the cache
 lookup about 12%, Netty's decoder 10%, the response 10%, the kernel 25%.
 
-Not built: a cache of whole responses by request bytes, in front of Netty's decoder. Each response has its own age, so it would last a millisecond,
-in which a loop sees each of 105 hot sections about once. A reader also has no warm-up of its own, so it is slow for its first seconds under load.
-
-## With a cluster
+## The first version, with a cluster
 
 One run each, for 10 s after 27 s of reads, on a 32-vCPU AMD EPYC that also ran five voters, the bench and wrk. Every check was clean, and wrk had no error.
 All rows use `bin/bench-readers`; those with 100,000 commands/s have `READER_OPTIONS=--no-feed`, the others `VOTER_CORES=27 EVENTS=10000`, and `READER_CORES=3 WRK_CORES=2`.
@@ -39,12 +82,12 @@ All rows use `bin/bench-readers`; those with 100,000 commands/s have `READER_OPT
 
 Only the age meets its target. The aims were 50,000 reads/s per core beside 600,000 commands/s, 0.9 of linear growth, 2,000,000/s, and 2% on the commands' p99.
 
-The estimate above was wrong for this machine: a read took 14 µs, not 5 plus Java's share, and a command 1.7 to 2.8 µs of the follower. Ten readers gave 0.49 of linear.
+A read took 14 µs, and a command 1.7 to 2.8 µs of the follower. Ten readers gave 0.49 of linear.
 They share nothing but the machine, and the same work took 1.5 to 1.7 times as long in both the loops and the followers. That suggests vCPUs that share physical
 cores and one cache, which would also explain the voters' latency, but no run shows it. In the last row the host was short of cores, so the lock of the
 catalog and the host cannot be told apart. The compiler still took 8%.
 
-**Only separate machines can answer** whether readers scale linearly, and what they cost the voters. Before that, profile a reader with three loops on idle cores.
+**Only separate machines can answer** whether readers scale linearly, and what they cost the voters.
 
 ## Forwarding
 
