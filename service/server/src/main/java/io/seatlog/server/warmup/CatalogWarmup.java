@@ -34,6 +34,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class CatalogWarmup implements StreamObserver<CatalogResponseBatch> {
     private static final int MAX_IN_FLIGHT_COMMANDS = 4_000;
     private static final int MAX_HOLDS_PER_BATCH = 24;
+
+    // Only a long batch on unrelated events executes in several lanes.
+    private static final int BATCHES_PER_BURST = 100;
+    private static final int BURST_HOLD_COUNT = 200;
+    private static final int BURST_EVENT_COUNT = 8;
+    private static final long FIRST_BURST_ID = 1L << 31;
+
     private static final int CARTS_PER_EVENT = 2_000;
     private static final int OPEN_EVENT_COUNT = 3;
     private static final int OWNER_COUNT = 3_000;
@@ -54,6 +61,7 @@ final class CatalogWarmup implements StreamObserver<CatalogResponseBatch> {
     private final long idBase = random.nextLong(1L << 20) << 32;
 
     private long cartCount;
+    private long burstCartCount;
     private long sentCount;
 
     CatalogWarmup(Channel channel) {
@@ -74,6 +82,9 @@ final class CatalogWarmup implements StreamObserver<CatalogResponseBatch> {
         if (commandsBySequence.size() < MAX_IN_FLIGHT_COMMANDS) {
             for (int count = random.nextInt(MAX_HOLDS_PER_BATCH); count > 0; count--) {
                 addHold(commands);
+            }
+            if (random.nextInt(BATCHES_PER_BURST) == 0) {
+                addBurst(commands);
             }
         }
         CatalogRequestBatch.Builder batch = CatalogRequestBatch.newBuilder().setFirstSequence(sentCount);
@@ -102,6 +113,20 @@ final class CatalogWarmup implements StreamObserver<CatalogResponseBatch> {
                 idBase + ++cartCount, chooseOwner(), 1L << random.nextInt(4, 14), "", notAfterMs, chooseItems()));
     }
 
+    private void addBurst(List<CatalogCommand> commands) {
+        long firstId = idBase + FIRST_BURST_ID;
+        for (int index = 0; burstCartCount == 0 && index < BURST_EVENT_COUNT; index++) {
+            commands.add(new CatalogCommand.CreateEvent(firstId + index, SECTIONS));
+        }
+        for (int count = 0; count < BURST_HOLD_COUNT; count++) {
+            long id = firstId + ++burstCartCount;
+            // Half are on the first event.
+            long event = firstId + Math.max(0, random.nextInt(-BURST_EVENT_COUNT, BURST_EVENT_COUNT));
+            long notAfterMs = System.currentTimeMillis() + 2_000;
+            commands.add(new CatalogCommand.Hold(id, id, 1_000, "", notAfterMs, List.of(chooseItem(event))));
+        }
+    }
+
     private void addNextCommand(CatalogCommand command, CatalogResponse response, List<CatalogCommand> commands) {
         if (!(command instanceof CatalogCommand.CartCommand cart) || random.nextInt(4) == 0) {
             return;
@@ -110,6 +135,12 @@ final class CatalogWarmup implements StreamObserver<CatalogResponseBatch> {
         long owner = command instanceof CatalogCommand.Transfer transfer ? transfer.newOwner() : cart.owner();
         List<Long> events =
                 command instanceof CatalogCommand.Exchange exchange ? Item.listEvents(exchange.items()) : cart.events();
+        if (cartId > idBase + FIRST_BURST_ID) {
+            if (command instanceof CatalogCommand.Hold) {
+                commands.add(new CatalogCommand.Release(cartId, owner, events, 0));
+            }
+            return;
+        }
         long version = response.getVersion();
         commands.add(
                 switch (random.nextInt(10)) {
