@@ -3,6 +3,7 @@ package io.seatlog.server.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.api.CartInfo;
@@ -126,6 +127,41 @@ class ViewReaderTest implements StateClock {
         holdSeat(10);
         nanos += 100_000_000;
         assertThat(readLetters()).isEqualTo("HHFFFF");
+    }
+
+    @Test
+    void readReplicaSharesAMapTwiceAsLongWhileItsEventIsChanging() throws Exception {
+        minReuseMillis = 100;
+        CatalogView changingView = Reflection.newProxy(
+                CatalogView.class,
+                (_, method, arguments) ->
+                        method.getName().equals("isChanging") ? true : method.invoke(catalog, arguments));
+        reader = new ViewReader(changingView, this, () -> nanos);
+        long firstMillis = readMap().asOfMillis();
+        stateMillis += 50;
+        holdSeat(9);
+
+        nanos += 199_000_000;
+        assertThat(readLetters()).isEqualTo("FFFFFF");
+        assertThat(readMap().asOfMillis()).isEqualTo(firstMillis);
+        nanos += 1_000_000;
+        assertThat(readLetters()).isEqualTo("HFFFFF");
+    }
+
+    @Test
+    void cacheKeepsWithinItsBytesAndReturnsOnlyTheRequestedSection() {
+        var cache = new ViewCache<SectionMapInfo>(6_000);
+        var content = new ViewContent<>(SectionMapInfo.getDefaultInstance());
+        int keptCount = 0;
+        for (int section = 0; section < 1_000; section++) {
+            cache.putEntry(new ViewCache.Entry<>(7, section, content, 0, 0, 0, 0));
+        }
+        for (int section = 0; section < 100_000; section++) {
+            keptCount += cache.findEntry(7, section) == null ? 0 : 1;
+            assertThat(cache.findEntry(8, section)).isNull();
+        }
+
+        assertThat(keptCount).isBetween(1, 10);
     }
 
     @Test
