@@ -28,6 +28,8 @@ public record RecordLog(int partitionCount, List<Image> images, List<Delta> delt
 
     /** Under a light load, each capture still renews the images' size divided by this. */
     private static final int MAX_DELTA_COUNT = 2048;
+    /** A busy executor postpones the images, two thirds of its capture time, until the deltas have this multiple of their size. */
+    private static final int MAX_DELTA_FACTOR = 2;
 
     /** The partitions' records in a state with every command through {@code watermark}, and none above {@code horizon}. */
     public record Image(int firstPartition, int endPartition, long watermark, long horizon, List<Chunk> chunks) {}
@@ -91,12 +93,16 @@ public record RecordLog(int partitionCount, List<Image> images, List<Delta> delt
         }
         var renewed = new BitSet();
         images.subList(1, images.size()).forEach(image -> renewed.set(image.firstPartition, image.endPartition));
-        long imageBytes = Math.max(Chunk.sumBytes(deltas.getLast().chunks), Math.ceilDiv(stateBytes, MAX_DELTA_COUNT));
+        long minImageBytes = Math.ceilDiv(stateBytes, MAX_DELTA_COUNT);
+        long imageBytes = Math.max(Chunk.sumBytes(deltas.getLast().chunks), minImageBytes);
+        long deltaBytes =
+                deltas.stream().mapToLong(delta -> Chunk.sumBytes(delta.chunks)).sum();
         return new CapturePlan(
                 captureId,
                 partitionCount,
                 renewed.nextClearBit(images.getFirst().firstPartition),
                 imageBytes,
+                deltaBytes + imageBytes < MAX_DELTA_FACTOR * stateBytes ? minImageBytes : imageBytes,
                 stateBytes,
                 CapturePlan.TableMode.WHOLE);
     }

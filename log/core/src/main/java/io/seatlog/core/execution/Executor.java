@@ -225,6 +225,13 @@ public final class Executor {
         return capture != null && capture.hasCredit();
     }
 
+    /** Limits the capture in progress to {@link CapturePlan#minImageBytes}. */
+    public void postponeImages() {
+        if (capture != null) {
+            capture.postponeImages();
+        }
+    }
+
     /** Writes one slice of the capture in progress. Returns whether the next slice continues the same {@link CapturedPart}. */
     public boolean continueCapture() {
         if (capture == null || !capture.hasCredit()) {

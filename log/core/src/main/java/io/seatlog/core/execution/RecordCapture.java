@@ -33,12 +33,14 @@ final class RecordCapture {
 
     private long openWatermark;
     private long imageBytes;
+    private long targetImageBytes;
     private long changeBytes;
 
     /** @param creditBytes how much may wait for the disk */
     RecordCapture(
             CapturePlan plan, List<RecordTable> tables, long horizon, long creditBytes, Consumer<CapturedPart> output) {
         this.plan = plan;
+        targetImageBytes = plan.imageBytes();
         tableMode = plan.tableMode();
         this.creditBytes = creditBytes;
         this.output = output;
@@ -80,6 +82,10 @@ final class RecordCapture {
         return isComplete;
     }
 
+    void postponeImages() {
+        targetImageBytes = plan.minImageBytes();
+    }
+
     boolean hasOpenPart() {
         return openPartitionCount > 0 || encoder.getByteCount() > 0;
     }
@@ -98,7 +104,7 @@ final class RecordCapture {
     }
 
     private boolean needsImage() {
-        return remainingPartitionCount > 0 && (isFull || imageBytes < plan.imageBytes());
+        return remainingPartitionCount > 0 && (isFull || openPartitionCount > 0 || imageBytes < targetImageBytes);
     }
 
     private void writePartition(long watermark, long horizon) {

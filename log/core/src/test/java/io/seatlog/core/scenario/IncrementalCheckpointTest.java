@@ -72,6 +72,26 @@ class IncrementalCheckpointTest extends Scenario {
     }
 
     @Test
+    void busyExecutorPostponesImagesUntilTheDeltasHaveTwiceTheirSize() {
+        getReplica(R0).isExecutorBusy = true;
+        long initialBytes = getReplica(R0).chunks.getWrittenBytes();
+        long idleInitialBytes = getReplica(R1).chunks.getWrittenBytes();
+
+        for (int step = 0; step < 100; step++) {
+            submitRequest(R1, createRequest("wide" + step, drawKeys(200)));
+            runFor(SECOND);
+            assertThat(getReplica(R0).chunks.countStoredBytes()).isLessThan(STATE_BYTES * 7 / 2);
+            if (step == 20) {
+                assertThat(getReplica(R0).chunks.getWrittenBytes() - initialBytes)
+                        .isLessThan((getReplica(R1).chunks.getWrittenBytes() - idleInitialBytes) * 3 / 4);
+            }
+        }
+
+        restartReplicas(R0);
+        assertEqualStates(R0);
+    }
+
+    @Test
     void replicaThatWasDownFetchesOnlyWhatChanged() {
         crashReplicas(R4);
         runLoad(20 * SECOND, _ -> false);

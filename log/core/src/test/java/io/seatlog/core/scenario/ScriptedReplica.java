@@ -63,6 +63,7 @@ final class ScriptedReplica {
     /** While set, the executor's inputs wait. */
     boolean isExecutorStalled;
 
+    boolean isExecutorBusy;
     /** While set, snapshots wait to be saved. */
     boolean isSnapshotSaveStalled;
 
@@ -312,6 +313,9 @@ final class ScriptedReplica {
         if (!inputs.isEmpty()) {
             executor.executeReadyInstances();
             while (executor.canContinueCapture()) {
+                if (isExecutorBusy) {
+                    executor.postponeImages();
+                }
                 executor.continueCapture();
             }
         }

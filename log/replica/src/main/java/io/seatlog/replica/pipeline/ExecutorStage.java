@@ -29,12 +29,16 @@ final class ExecutorStage implements Stage<QueuedInputs> {
     /** A capture of this age has its full share. */
     private static final long CAPTURE_RAMP_MICROS = 10_000_000;
 
+    /** Postponed images lengthen a restore, so a short burst postpones none. */
+    private static final long MIN_PEAK_MICROS = 2_000_000;
+
     private final Environment environment;
     private final Executor executor;
     private final AtomicLong backlogBytes;
     private final MonitoredStage<QueuedInputs> queue;
     private final UtilizationMeter utilization = new UtilizationMeter();
     private long captureStartedAt;
+    private long busySince;
 
     /** @param backlogBytes counts the proposals that wait for this stage */
     ExecutorStage(Environment environment, Executor executor, AtomicLong backlogBytes) {
@@ -97,6 +101,10 @@ final class ExecutorStage implements Stage<QueuedInputs> {
             }
         }
         executor.setBusy(utilization.isBusy());
+        busySince = utilization.isBusy() ? busySince : startedAt;
+        if (startedAt - busySince >= MIN_PEAK_MICROS) {
+            executor.postponeImages();
+        }
         executor.executeReadyInstances();
         utilization.endWork(environment.readMonotonicMicros());
         if (executor.canContinueCapture()) {
