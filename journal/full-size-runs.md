@@ -69,6 +69,29 @@ Each step waits for cache misses, five to seven per cart in all, which at 100 ns
 | Renew twice as many bytes of images | 17%, and a quarter of a transfer | A fifth more disk bytes, and more time of the executor |
 | Restore while the log is read | 3 s | Damage that is found later would have to undo the restore |
 
+## Images in a peak
+
+On separate machines at 600,000 commands/s, captures took 15% of the executor, and throughput dipped every 10 s. By that profile, about two thirds were images.
+
+| Option | Verdict |
+|---|---|
+| Three times the interval | Most carts are written once and deleted once at any interval, so I counted a gain of 15%, for 20 s more of backlog in a restart. Not built |
+| A slower growth of the capture's share | The work stays the same, and a saturated executor has no idle time for it. Not built |
+| **Postpone the images while the executor is saturated** | Chosen. Until the deltas have twice the images' size, which I estimate at three minutes of the peak. A restore after that reads half as much again |
+
+## Smaller runs
+
+One run each. The first three rows had five replicas on 12 cores. The others had three replicas and 10,000 events on overloaded cores, so only their sizes count.
+
+| Run | Result |
+|---|---|
+| 2,500 events at 100,000/s | 114 disk bytes per command in the first 76 s, and 108 with `--even`. At 250,000 events, that period had 124; `--even` did not run there |
+| `import` of 25,000 events and 10,000,000 carts | 31.6 s: 4.8 s to check the file, 4 s for the events, and 20 s at 430,000 to 540,000 carts/s |
+| Three times at 400,000/s and `-Xmx4g`: a pause of 13 s, and 2 s later a partition that leaves that replica in the only quorum | Before the change to the executor's queue, 270,392 refusals and a slowest answer of 2.2 s. After it, none and 2.0 s. Neither reproduced the 6.7 s of `soak` |
+| Down for 10 minutes at 2,000/s | Fetched 36 MB of a checkpoint of about 260 MB |
+| 19 flipped bits in `snapshot-data` of a killed replica, at 30,000/s | It rejoined unaided, and fetched 115 MB of about 260 MB, with the table and 20 s of changes. The check was clean |
+| `backup --base` 34 s after a full one, at 30,000/s | Downloaded 97 of 317 MB, and restored to its own 4,141,197 sold items. The next one, after the load, restored to those of another replica's full backup |
+
 ## Earlier formats
 
 For each of the three releases, three replicas executed 510,637 commands and were killed. Release 0.5.0 then started three times on each directory, and was killed as soon as a manifest changed:
