@@ -41,7 +41,7 @@ public interface RecordTable {
     void writePartition(int partition, BlockSink sink);
 
     /**
-     * Writes up to about {@link #BLOCK_BYTES} of the marked records and tombstones, and clears their marks. Returns whether no
+     * Writes a few blocks of the marked records and tombstones, in about as much time as a partition, and clears their marks. Returns whether no
      * mark remains.
      */
     boolean writeChanges(BlockSink sink);

@@ -94,9 +94,14 @@ class CatalogLanesTest {
                 draw.stream.recordResult(draw.command, expected.getLast());
             }
             for (Catalog catalog : catalogs) {
-                assertThat(executeBatch(catalog, commands, timestampMs))
-                        .as("seed %d, batch %d", seed, batchIndex)
-                        .isEqualTo(expected);
+                List<CatalogResult> results = executeBatch(catalog, commands, timestampMs);
+                for (int position = 0; position < commands.size(); position++) {
+                    assertThat(results.get(position))
+                            .as(
+                                    "seed %d, batch %d, catalog %d: %s",
+                                    seed, batchIndex, catalogs.indexOf(catalog), commands.get(position))
+                            .isEqualTo(expected.get(position));
+                }
                 catalog.onWatermarkAdvanced(clockMs * 1000);
             }
             replaySuccesses(reader, commands, expected);

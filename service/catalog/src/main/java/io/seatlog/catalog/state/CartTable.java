@@ -6,10 +6,18 @@ import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.RecordTable;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The carts of a {@link CartStore} as {@link CartRecords}. */
 final class CartTable implements RecordTable {
+    /** So many carts take about as long to encode as a thread takes to wake. */
+    private static final int MIN_CARTS_PER_ENCODER = 512;
+
+    private static final int MAX_CHANGES_PER_ENCODER = 2_048;
+
     final CartStore store;
     private final EventTable events;
     private int partitionCount;
@@ -19,17 +27,19 @@ final class CartTable implements RecordTable {
     private final LongStack tombstones = new LongStack();
 
     private final BlockWriter blocks = new BlockWriter(Segments.SHARD_COUNT);
-    private final Prefetching prefetching = new Prefetching();
-    private final int[] pendingSlots = new int[WINDOW_SIZE];
-    private int pendingCount;
-    private final Cart cart = new Cart();
+    private final List<CartEncoder> encoders;
+    private final LaneRunner laneRunner;
     private final Runnable onClear;
 
     /** Each is created by the thread that uses it, so that they share no cache line. */
     private final @Nullable CartRestorer[] restorers = new CartRestorer[Segments.SHARD_COUNT];
 
     /** @param onClear called when a restore starts */
-    CartTable(CartStore store, EventTable events, int partitionCount, Runnable onClear) {
+    CartTable(CartStore store, EventTable events, int partitionCount, LaneRunner laneRunner, Runnable onClear) {
+        this.laneRunner = laneRunner;
+        encoders = Stream.generate(() -> new CartEncoder(store.cells, events))
+                .limit(Lane.COUNT)
+                .toList();
         this.store = store;
         this.events = events;
         this.partitionCount = partitionCount;
@@ -62,14 +72,9 @@ final class CartTable implements RecordTable {
 
     @Override
     public void writePartition(int partition, BlockSink sink) {
-        store.cartsById.visitPartition(partition, partitionCount, slot -> {
-            pendingSlots[pendingCount++] = slot;
-            if (pendingCount == WINDOW_SIZE) {
-                writePendingCarts(sink);
-            }
-        });
-        writePendingCarts(sink);
-        blocks.flushBlocks(sink);
+        var slots = new LongList(store.getCartCount() / partitionCount * 9 / 8);
+        store.cartsById.visitPartition(partition, partitionCount, slots::addValue);
+        writeCarts(slots, Long.MAX_VALUE, sink);
     }
 
     @Override
@@ -81,36 +86,45 @@ final class CartTable implements RecordTable {
                 CartRecords.writeTombstone(startRecord(cartId, sink), cartId, createdAtMs);
             }
         }
-        int slot = 0;
-        while (!blocks.isFull() && slot >= 0) {
-            while (pendingCount < WINDOW_SIZE && (slot = marks.pollSlot()) >= 0) {
-                pendingSlots[pendingCount++] = slot;
-            }
-            writePendingCarts(sink);
-        }
         blocks.flushBlocks(sink);
-        return slot < 0;
+        if (!tombstones.isEmpty()) {
+            return false;
+        }
+        int maxCount = encoders.size() * MAX_CHANGES_PER_ENCODER;
+        var slots = new LongList(Math.min(maxCount, store.getLastSlot()));
+        int slot = 0;
+        while (slots.getSize() < maxCount && (slot = marks.pollSlot()) >= 0) {
+            slots.addValue(slot);
+        }
+        return writeCarts(slots, 3L * BLOCK_BYTES, sink) && slot < 0;
     }
 
     private ByteWriter startRecord(long cartId, BlockSink sink) {
         return blocks.startRecord(Segments.getShard(CatalogKeys.hashId(cartId)), sink);
     }
 
-    private void writePendingCarts(BlockSink sink) {
-        int count = pendingCount;
-        pendingCount = 0;
-        CartCells cells = store.cells;
-        long sum = cells.loadCells(pendingSlots, count);
-        for (int index = 0; index < count; index++) {
-            sum += events.loadEventId(PackedItem.getEventSlot(cells.loadFirstItem(pendingSlots[index])))
-                    + cells.loadExtension(pendingSlots[index]);
-        }
-        prefetching.consumeSum(sum);
-        for (int index = 0; index < count; index++) {
-            if (cells.loadCart(pendingSlots[index], cart)) {
-                CartRecords.writeCart(startRecord(cart.cartId, sink), cart, events);
+    /** Returns whether all carts were written. Those beyond an encoder's {@code maxBytes} are marked instead. */
+    private boolean writeCarts(LongList slots, long maxBytes, BlockSink sink) {
+        int encoderCount = Math.clamp(slots.getSize() / MIN_CARTS_PER_ENCODER, 1, encoders.size());
+        IntUnaryOperator getStart = index -> (int) ((long) slots.getSize() * index / encoderCount);
+        int[] stops = new int[encoderCount];
+        laneRunner.runLanes(
+                encoderCount,
+                index -> stops[index] = encoders.get(index)
+                        .encodeCarts(
+                                slots.getArray(),
+                                getStart.applyAsInt(index),
+                                getStart.applyAsInt(index + 1),
+                                maxBytes));
+        boolean isComplete = true;
+        for (int index = 0; index < encoderCount; index++) {
+            encoders.get(index).flushBlocks(sink);
+            for (int position = stops[index]; position < getStart.applyAsInt(index + 1); position++) {
+                markCart((int) slots.getArray()[position]);
+                isComplete = false;
             }
         }
+        return isComplete;
     }
 
     @Override

@@ -42,8 +42,6 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     private final ChangeSequence changes;
     private final Cleaner cleaner;
     private final CatalogReader reader;
-    private LaneRunner laneRunner =
-            (laneCount, lane) -> IntStream.range(0, laneCount).forEach(lane);
     private Consumer<? super CorruptedStateException> corruptionHandler = _ -> {};
     private boolean isRestoring;
     private volatile long usedExcessBytes;
@@ -68,7 +66,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     /** Must precede the first command. By default, the lanes run in turn on the calling thread. */
     public void setLaneRunner(LaneRunner runner) {
-        laneRunner = runner;
+        tables.laneRunner = runner;
     }
 
     /** All replicas must call this between the same commands. */
@@ -117,7 +115,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     /** Any thread may call this. */
     ScheduledCommands createSchedule(int maxCount) {
-        return new ScheduledCommands(maxCount, tables.getShardMask(), laneRunner.getMinLaneSize());
+        return new ScheduledCommands(maxCount, tables.getShardMask(), tables.laneRunner.getMinLaneSize());
     }
 
     void executeSchedule(ScheduledCommands commands) {
@@ -129,7 +127,8 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         for (int index = 0; index < works.size(); index++) {
             lanes.get(index).writer.reserveSlots(works.get(index).cellCount, works.get(index).extensionCount);
         }
-        laneRunner.runLanes(works.size() > 1 ? works.size() + 1 : 1, index -> {
+        boolean hasCleanup = works.size() > 1 && cleaner.announceLanes();
+        tables.laneRunner.runLanes(works.size() + (hasCleanup ? 1 : 0), index -> {
             if (index < works.size()) {
                 lanes.get(index).executeWork(works.get(index));
             } else {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The stored state of a catalog, sized for its capacity. */
@@ -22,6 +23,7 @@ final class CatalogTables {
     final SparseOwnerMap<HeldCharges.Index> chargeIndexes = new SparseOwnerMap<>();
     final LongAdder chargeIndexBytes = new LongAdder();
     final Reservations reservations = new Reservations();
+    LaneRunner laneRunner = (laneCount, lane) -> IntStream.range(0, laneCount).forEach(lane);
     private TableSizes sizes;
     private volatile int shardMask;
 
@@ -34,7 +36,12 @@ final class CatalogTables {
     CatalogTables(long capacity, Runnable onRestoreStarted) {
         sizes = TableSizes.computeSizes(capacity);
         events = new EventTable(groups, sizes.getEventPartitionCount());
-        carts = new CartTable(new CartStore(sizes), events, sizes.partitionCount(), onRestoreStarted);
+        carts = new CartTable(
+                new CartStore(sizes),
+                events,
+                sizes.partitionCount(),
+                (laneCount, lane) -> laneRunner.runLanes(laneCount, lane),
+                onRestoreStarted);
         counts = new LimitCounts(groups, sizes);
         reservations.setCapacity(capacity);
         updateShardMask();

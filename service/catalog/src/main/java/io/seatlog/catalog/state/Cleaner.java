@@ -58,9 +58,14 @@ final class Cleaner {
         sweptSlot = 0;
     }
 
+    /** Reports a window with several lanes, and returns whether {@link #removeCartsBeside} has work. */
+    boolean announceLanes() {
+        nextWindowDeadlineMs = lastWatermarkMs + MAX_WINDOW_INTERVAL_MS;
+        return !remover.dueEntries.isEmpty();
+    }
+
     /** Runs beside the lanes of {@code window}. */
     void removeCartsBeside(Window window) {
-        nextWindowDeadlineMs = lastWatermarkMs + MAX_WINDOW_INTERVAL_MS;
         remover.removeCarts(window.countCommands(), lastWatermarkMs, window::usesCartShard);
     }
 

@@ -106,6 +106,22 @@ class LargeCatalogTest extends CatalogDriver {
     }
 
     @Test
+    void theChangesOfLargeCartsAreWrittenInBoundedSlices() {
+        expect(OK, new CreateEvent(1, List.of(Section.createGeneral(1_000_000))));
+        for (long cartId = 1; cartId <= 3_000; cartId++) {
+            expect(OK, new Hold(cartId, cartId, TTL_MS, Collections.nCopies(200, Item.ofCount(1, 0, 1))));
+        }
+        var chunks = new RecordChunks(catalog.getRecordTables());
+        for (boolean isComplete = false; !isComplete; ) {
+            long startBytes = chunks.getByteCount();
+            isComplete = chunks.writeChanges();
+            assertThat(chunks.getByteCount() - startBytes).isLessThan(1 << 20);
+        }
+        catalog.restoreSnapshot(chunks.takeChunks());
+        assertThat(getCounts(1, 0).get(1)).isEqualTo(600_000);
+    }
+
+    @Test
     void exchangingAHoldBackAndForthTakesNoMoreMemory() {
         createEvents(0, 0, 1, 2);
         expect(OK, createHold(1, 1, bestSeats(1, 1)));

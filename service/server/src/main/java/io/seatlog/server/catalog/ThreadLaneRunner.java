@@ -33,8 +33,8 @@ public final class ThreadLaneRunner implements LaneRunner {
     @Override
     public void runLanes(int laneCount, IntConsumer lane) {
         var window = new RunningWindow(laneCount, lane);
-        // The last lane is the short one of the cleanup.
-        for (int count = Math.min(HELPER_COUNT, laneCount - 2); count > 0; count--) {
+
+        for (int count = Math.min(HELPER_COUNT, laneCount - 1); count > 0; count--) {
             HELPERS.execute(window::runUnclaimedLanes);
         }
         window.runLane(0);
