@@ -47,7 +47,8 @@ shrink by a third in bytes instead of in time, since a laggard that has discarde
 needs such a replica waits as long. The instance store holds those proposals anyway, so that queue now counts only while the store is full (`SlowLaggardTest`).
 
 **The warm-up ran during the restore** when all replicas restarted at once. A quorum's long delay counts as an overload, which is a serving state. One replica on 4 cores restored 20,000,000 carts
-in 32.3 s beside the warm-up, and in 8.5 s without it; one run each. A restoring replica is now `CATCHING_UP`.
+in 32.3 s beside the warm-up, and in 8.5 s without it; one run each. A restoring replica is now `CATCHING_UP`. On separate machines with 8 cores, the
+restore of the full size then took 17 to 24 s instead of 31 to 59 s, but on other hosts and with a later catalog.
 
 ## What keeps a restart above 30 s
 

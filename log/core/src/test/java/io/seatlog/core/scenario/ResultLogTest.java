@@ -3,11 +3,13 @@ package io.seatlog.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
@@ -64,6 +66,21 @@ class ResultLogTest extends Scenario {
         runUntilServing(R1);
 
         assertRetriesAreDuplicates(R1);
+    }
+
+    /** OVERLOADED is a serving state, in which a server starts its warm-up. */
+    @Test
+    void replicasThatAllRestoreAtOnceAreCatchingUp() {
+        crashReplicas(R0, R1, R2);
+        for (ScriptedReplica replica : cluster.replicas) {
+            replica.isExecutorStalled = true;
+            replica.startProcess();
+            replica.runStep(core -> core.setDelays(new StageDelay(5 * SECOND, 5 * SECOND), _ -> 0));
+        }
+
+        runFor(5 * SECOND);
+
+        assertThat(cluster.replicas).map(ScriptedReplica::getState).containsOnly(LogStatus.State.CATCHING_UP);
     }
 
     @Test
