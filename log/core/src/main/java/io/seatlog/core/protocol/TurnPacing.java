@@ -60,7 +60,8 @@ final class TurnPacing {
         long slackMicros = Math.max(0, findMedianRoundTripMicros(reports) - ownMicros);
         // A quorum within one data centre keeps its short turns, however distant the others are.
         intervalMicros = Math.min(
-                (ownMicros + Math.min(slackMicros, ownMicros)) / Timeouts.TURNS_PER_ROUND_TRIP, Timeouts.MAX_TURN_INTERVAL);
+                (ownMicros + Math.min(slackMicros, ownMicros)) / Timeouts.TURNS_PER_ROUND_TRIP,
+                Timeouts.MAX_TURN_INTERVAL);
         hasSlack = slackMicros > MIN_SLACK_INTERVALS * intervalMicros;
         int coordinatorMask = detector.getPeerMask(
                 peer -> peer.heartbeat != null && (peer.heartbeat.load().criticalMask() >> config.self() & 1) != 0);
