@@ -87,4 +87,22 @@ the window is the recent rate times half the commit timeout, plus a step, and re
 | The same with a kill | 394 ms | 421 ms |
 
 It admits a step sooner, but misses the 5 s on saturated links. The likely cause is the one in the first table: a stall frees the whole window at once, and the burst then delays the heartbeats.
-This was one attempt without tuning, and the rate limit stays.
+
+### The window with pacing
+
+A second trial spread the window's commands over a round trip, at a pacing gain times the window per latency (the commits "Experiment: one admission window whose commands are spread over a
+round trip" and "Experiment: tune the admission window, and keep the storm detector"). The latency is a share of the commit timeout. Cells have the executed share of the capacity and the slowest answer, over 1 to 4 seeds.
+
+| Design | Links, 4 times, pause | Disks, 4 times, pause | Executor, 4 times, kill | Executor, 20 times, kill |
+|---|---|---|---|---|
+| **Rate limit and windows** | 85%; 2.6 s | 90 to 95%; 2.7 s | 84 to 86%; 1.7 s | 82%; 4.4 s |
+| Window; gain 1.25, share 0.5 | 64 to 69%; 5.7 s | 75%; 2.8 s | 82 to 84%; 1.7 s | 80%; 3.4 s |
+| The same with [short bursts](retries-overrun-saturated-links.md#bursts-that-caused-their-own-retries) | 82 to 83%; 3.8 s | The same | The same | The same |
+| Gain 1, share 0.5 | 83 to 84%; 2.4 s | 78%; 2.7 s | 82 to 85%; 1.6 s | 85%; 2.5 s |
+| Gain 1, share 0.7 | 84 to 85%; 2.6 s | 82 to 89%; 2.6 s | 83 to 86%; 1.6 s | 86%; 2.0 s |
+
+With a share of 0.5, one seed with slow disks also stopped at the simulator's bound on the lead of the timestamp limit.
+
+The tuned window equals the rate limit under lasting overload, and is better in a sudden one: it even passes the open case of `SlowDiskBurstTest` at 12 times the capacity.
+But it fails two tests. With too little CPU, `RecoveryStormTest` has an answer after 6.2 s, with or without `StormDetector`, which breaks the 5 s promise. And the slowest command of a step from idle to
+the peak takes 667 ms, where 400 are allowed. A sale opens with that step, so the rate limit stays. Neither failure was traced, and the window was not run on processes.
