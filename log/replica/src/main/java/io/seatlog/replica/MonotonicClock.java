@@ -52,6 +52,9 @@ final class MonotonicClock {
 
     private volatile Check lastCheck;
 
+    /** The time of the last check whose successor some thread has started. */
+    private final AtomicLong claimedCheckMicros = new AtomicLong(Long.MIN_VALUE);
+
     /** @param awakeClock a monotonic clock that stands still during a suspend */
     MonotonicClock(LongSupplier awakeClock, LongSupplier wallClock, Path uptimeFile) {
         this.awakeClock = awakeClock;
@@ -94,13 +97,24 @@ final class MonotonicClock {
         long awakeMicros = awakeClock.getAsLong();
         long wallOffset = wallClock.getAsLong() - awakeMicros;
         long micros = originOffset + awakeMicros + check.suspendedMicros;
-        if (awakeMicros - check.awakeMicros >= CHECK_INTERVAL
+        if (claimRoutineCheck(check, awakeMicros)
                 || Math.abs(wallOffset - check.wallOffset) > MAX_WALL_OFFSET_CHANGE
                 || previousMicros - micros > MAX_UNCOMPENSATED_STEP) {
             check = measureSuspendedTime(wallOffset);
             micros = originOffset + check.awakeMicros + check.suspendedMicros;
         }
         return micros > previousMicros ? latestMicros.accumulateAndGet(micros, Math::max) : previousMicros;
+    }
+
+    /**
+     * Returns true for only one thread, unless its check is overdue. All stages of a replica would otherwise wait for
+     * that thread whenever it loses its core during the check.
+     */
+    private boolean claimRoutineCheck(Check check, long awakeMicros) {
+        long ageMicros = awakeMicros - check.awakeMicros;
+        return ageMicros >= CHECK_INTERVAL
+                && (claimedCheckMicros.getAndSet(check.awakeMicros) != check.awakeMicros
+                        || ageMicros >= 2 * CHECK_INTERVAL);
     }
 
     private synchronized Check measureSuspendedTime(long wallOffset) {

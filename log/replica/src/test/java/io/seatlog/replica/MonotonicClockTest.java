@@ -1,5 +1,8 @@
 package io.seatlog.replica;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -42,6 +45,31 @@ class MonotonicClockTest {
         wallMicros += wallSeconds * SECOND;
         Files.writeString(file, uptime + " 7.00\n");
         assertThat(clock.readMicros()).isEqualTo(EPOCH + expectedMicros);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void readerDoesNotWaitForRoutineCheckOfAnotherThread() {
+        var isChecking = new CompletableFuture<Boolean>();
+        var mayContinue = new CompletableFuture<Boolean>();
+        var checkerReadCount = new AtomicInteger();
+        Thread reader = Thread.currentThread();
+        LongSupplier awakeClock = () -> {
+            // The second reading is part of the check.
+            if (!Thread.currentThread().equals(reader) && checkerReadCount.incrementAndGet() == 2) {
+                isChecking.complete(true);
+                mayContinue.join();
+            }
+            return awakeMicros;
+        };
+        var clock = new MonotonicClock(awakeClock, () -> wallMicros, directory.resolve("missing"));
+        awakeMicros += SECOND / 8;
+        wallMicros += SECOND / 8;
+        Thread.ofPlatform().daemon().start(clock::readMicros);
+        isChecking.join();
+
+        assertThat(clock.readMicros()).isEqualTo(EPOCH + SECOND / 8);
+        mayContinue.complete(true);
     }
 
     @Test
