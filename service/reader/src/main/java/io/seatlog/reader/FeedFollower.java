@@ -1,5 +1,6 @@
 package io.seatlog.reader;
 
+import io.grpc.StatusRuntimeException;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.seatlog.reader.BlockStream.SILENCE_TIMEOUT;
 
@@ -40,6 +41,9 @@ final class FeedFollower {
     /** The nearest voter may be back after a failover. */
     private static final Duration RESELECTION_INTERVAL = Duration.ofMinutes(5);
 
+    /** A voter sends one backup at a time, and a distant one sends it several times more slowly. */
+    private static final Duration MAX_BUSY_WAIT = Duration.ofMinutes(2);
+
     private static final Duration UPSTREAM_RETRY_INTERVAL = Duration.ofSeconds(10);
 
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
@@ -67,6 +71,11 @@ final class FeedFollower {
     private long backupCatalogSeats;
 
     private long backupBytes;
+
+    /** The voters that were sending another backup, since the last load. */
+    private final Set<String> busyNames = new HashSet<>();
+
+    private long busyStartNanos;
     private long horizonMicros;
     private String sourceName = "";
     private boolean hasUpstreamFailed;
@@ -152,12 +161,35 @@ final class FeedFollower {
             failedNames.retainAll(Set.of(sourceName));
         }
         if (replayer == null) {
-            loadBackup(voter);
+            try {
+                loadBackup(voter);
+            } catch (StatusRuntimeException exception) {
+                if (exception.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+                    recordBusyVoter(sourceName);
+                }
+                throw exception;
+            }
+            if (!busyNames.isEmpty()) {
+                // They may be nearer, and can serve the feed.
+                busyNames.add(sourceName);
+                failedNames.removeAll(busyNames);
+                busyNames.clear();
+                return;
+            }
             if (upstreamReader != null) {
                 return;
             }
         }
         followFeed(voter, upstreamReader == null ? RESELECTION_INTERVAL : UPSTREAM_RETRY_INTERVAL, true);
+    }
+
+    /** Lets the next attempt use this voter again, unless another is about as near. */
+    private void recordBusyVoter(String name) {
+        busyStartNanos = busyNames.isEmpty() ? System.nanoTime() : busyStartNanos;
+        busyNames.add(name);
+        if (System.nanoTime() - busyStartNanos < MAX_BUSY_WAIT.toNanos() && !voters.hasNeighbor(name, failedNames)) {
+            failedNames.remove(name);
+        }
     }
 
     private void reportProblem(@Nullable String problem) {

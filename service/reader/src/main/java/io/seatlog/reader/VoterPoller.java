@@ -41,6 +41,8 @@ final class VoterPoller implements AutoCloseable {
     /** For a voter that has not reached the end of the range. */
     private static final Duration REPEAT_DELAY = Duration.ofMillis(40);
 
+    private static final Duration MAX_NEIGHBOR_DISTANCE = Duration.ofMillis(30);
+
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
 
     /** A new connection helps after lost packets, but on a slow path it might never get its first answer. */
@@ -109,6 +111,20 @@ final class VoterPoller implements AutoCloseable {
                         .map(entry -> entry.getKey().name() + ": " + entry.getValue().description)
                         .sorted()
                         .toList());
+    }
+
+    /** Whether a serving voter that is not among {@code avoidedNames} is about as near as the voter {@code name}. */
+    synchronized boolean hasNeighbor(String name, Set<String> avoidedNames) {
+        long nearestNanos = Long.MAX_VALUE;
+        long ownNanos = 0;
+        for (Contact contact : contacts.values()) {
+            if (contact.connection != null && contact.connection.name().equals(name)) {
+                ownNanos = contact.roundTripNanos;
+            } else if (contact.connection != null && !avoidedNames.contains(contact.connection.name())) {
+                nearestNanos = Math.min(nearestNanos, contact.roundTripNanos);
+            }
+        }
+        return nearestNanos <= ownNanos + MAX_NEIGHBOR_DISTANCE.toNanos();
     }
 
     private synchronized void setContact(ReplicaConfig voter, Contact contact) {

@@ -288,6 +288,23 @@ class ReadReplicaTest {
     }
 
     @Test
+    void readerWaitsForABusyNearVoterInsteadOfLoadingFromADistantOne() throws Exception {
+        try (var near = new VoterProxy(cluster.config.getReplica("a"));
+                var distant = new VoterProxy(cluster.config.getReplica("b"))) {
+            near.isBusy = true;
+            distant.roundTrip = Duration.ofSeconds(1);
+            try (ReadReplica reader = cluster.startReader("waiting", near, distant)) {
+                // The backoff before the eighth attempt takes longer than the distant voter's first answer.
+                cluster.awaitResponse(reader.getHttpPort(), "/health/ready", _ -> near.downloadCount.get() >= 8);
+                near.isBusy = false;
+                cluster.awaitLoadCount(reader, 1);
+
+                assertThat(distant.downloadCount).hasValue(0);
+            }
+        }
+    }
+
+    @Test
     void dataDirectoryOfAVoterIsRefused() {
         assertThatThrownBy(() -> cluster.startReader(cluster.config.clusterId() + "-a"))
                 .hasMessageContaining("a voter's data directory");

@@ -1,5 +1,8 @@
 package io.seatlog.reader;
 
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
@@ -45,6 +48,12 @@ final class VoterProxy implements AutoCloseable {
     /** Ends the next block's stream, once. */
     final AtomicReference<Status> feedFailure = new AtomicReference<>(Status.OK);
 
+    final AtomicInteger downloadCount = new AtomicInteger();
+
+    /** Refuses downloads, like a voter that is sending another backup. */
+    volatile boolean isBusy;
+
+    volatile Duration roundTrip = Duration.ZERO;
     volatile String state = "SERVING";
     volatile long minHorizonMicros;
 
@@ -78,6 +87,7 @@ final class VoterProxy implements AutoCloseable {
     private final class MembersService extends MembersGrpc.MembersImplBase {
         @Override
         public void getEpoch(GetEpochRequest request, StreamObserver<EpochStatus> responses) {
+            Uninterruptibles.sleepUninterruptibly(roundTrip);
             responses.onNext(EpochStatus.newBuilder().setState(state).build());
             responses.onCompleted();
         }
@@ -86,6 +96,11 @@ final class VoterProxy implements AutoCloseable {
     private final class BackupService extends BackupsGrpc.BackupsImplBase {
         @Override
         public void download(DownloadRequest request, StreamObserver<BackupChunk> responses) {
+            downloadCount.incrementAndGet();
+            if (isBusy) {
+                responses.onError(Status.RESOURCE_EXHAUSTED.asException());
+                return;
+            }
             Iterator<BackupChunk> chunks = BackupsGrpc.newBlockingStub(channel).download(request);
             BackupChunk.Builder first = chunks.next().toBuilder();
             first.getHeaderBuilder()
