@@ -21,7 +21,13 @@ to an unmodified reader. The reader has 8 vCPUs, and wrk 4, of a machine whose o
 | After | 250,000 | HTTP | 518,013 | 830 | 9.2 | 107 |
 | After, profiled | 250,000 | HTTPS | 295,384 | 851 | 16.5 | 151 |
 
-**The old reader could not follow the peak under read load.** With the default bound of 5 s it would have refused the reads.
+**The old reader could not follow the peak under read load.** Three alternating runs with 25,000 events and HTTP show that the gain is the age and the bytes, not the rate.
+The loops need a fifth less per read, but the lanes and the decoder take 0.5 cores more than one thread did, and 0.8 cores stayed idle.
+
+| Build | Reads/s | Loop µs per read | Bytes | p99 age, ms |
+|---|---|---|---|---|
+| Before | 493,159; 465,420; 466,122 | 12.9; 13.5; 13.4 | 1,410 | 4,178; 2,575; 3,485, and rising |
+| After | 464,117; 470,023; 490,814 | 10.9; 11.0; 10.5 | 777 | 105; 108; 110 |
 
 At 250,000 events over HTTP, the 8 cores were: event loops 4.77, the follower 0.70, its lanes 0.43, its decoder 0.19, the feed's copy 0.19, the collector 0.18,
 the compiler 0.12 and idle 1.3. The loops take 1.5 times the limit per read, and the whole reader serves 0.47 of its limit.
@@ -52,6 +58,28 @@ as a quick experiment, tore check values, so that the reader reloaded again and 
 
 No warm-up was built. On 8 cores, the first 17 s after the start, 12 of them at the peak, had the same rate as the next 10 s, with a p99 of 8 to 36 ms.
 On 2 or 3 cores, the compiler's 25 s of CPU time make a reader fall behind at the peak.
+
+## Ten readers on separate machines
+
+Five voters and ten readers of 500 million seats had a virtual machine with 8 vCPUs each, and every reader a wrk on another with 4. With TLS and gzip,
+at 400,000 commands/s; one run each. The checker compared 22,614 answers, and was clean.
+
+| Requests | One reader alone, reads/s | The same among ten | All ten |
+|---|---|---|---|
+| Single, on 256 connections per reader | 50,700 | 50,700 | 593,000 |
+| Single, on 20,000 connections in all | | | 744,000 |
+| Pipelined by 8 | 269,000 | 268,000 | 2,728,000 |
+
+So readers scale linearly. Single reads missed 2,000,000/s because these machines send every packet through a tunnel in user space; each reader had 3 idle cores.
+The commands' median per-second p99 was 250 ms beside 2,700,000 reads/s, and 259 ms without readers. Two voters' hosts stole up to half of their time, so that cannot show 2%.
+
+The p99 age was 355 to 543 ms on six readers, and 0.7 to 1.9 s on those whose voter was starved or far away. Five followed a distant voter because the nearest had been
+sending another backup; their download ran at 17 to 30 MB/s, and took 183 s or more instead of 55 s. A reader now waits for a much nearer voter. That was not measured again.
+
+## Faults
+
+`bench --workload platform --events 500 --rate 30000 --readers 3 --read-rate 3000`, on 12 cores, paused one reader for 8 s, killed another, and wiped the first.
+No command was refused, and their p99 was 221 ms. The check of 26,622 answers was clean, and the oldest answer stated 4,997 ms, just within the bound.
 
 ## What was slow at first
 
@@ -86,8 +114,6 @@ A read took 14 µs, and a command 1.7 to 2.8 µs of the follower. Ten readers ga
 They share nothing but the machine, and the same work took 1.5 to 1.7 times as long in both the loops and the followers. That suggests vCPUs that share physical
 cores and one cache, which would also explain the voters' latency, but no run shows it. In the last row the host was short of cores, so the lock of the
 catalog and the host cannot be told apart. The compiler still took 8%.
-
-**Only separate machines can answer** whether readers scale linearly, and what they cost the voters.
 
 ## Forwarding
 

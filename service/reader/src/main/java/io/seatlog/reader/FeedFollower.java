@@ -1,12 +1,12 @@
 package io.seatlog.reader;
 
-import io.grpc.StatusRuntimeException;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.seatlog.reader.BlockStream.SILENCE_TIMEOUT;
 
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusException;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.BlockingClientCall;
 import io.seatlog.api.FeedBlock;
 import io.seatlog.api.FeedReplicationGrpc;
