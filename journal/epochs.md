@@ -78,6 +78,8 @@ The pause does not grow. Slowest answers of `change-members` on 32 idle cores, i
 The two steps that start from three members did not gain. The learners of the large catalog needed 95 s, so the kill followed their promotion within a second,
 and the next change at once. That is not traced. The readers answered all 2,601,996 reads, at most 1.4 s old, and the history was clean.
 
+One thing still grows: a member that is down during a change, or whose executor is over 5 s behind, needs a transfer and a restore. Its peers keep no instances of the earlier epoch.
+
 ## What an upgrade test with readers showed
 
 - **A reader ignored the cluster version.** After a finalization it would have replayed changes by the old rules, and only its own release can stop that.

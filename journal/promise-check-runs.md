@@ -13,6 +13,9 @@ All with `--seed 1 --catalog --readers 2`.
 | `SLOW_ANSWER`, up to 7.3 s | 52 | At load averages of 164 and 249. Not traced further. |
 | `RUN_ABORTED` | 1 | A restarted learner voted after over 60 s, of which it took 25 s to start and read its files. |
 
+**Commit 0a779e2a passed** the faults that had violations, and both changes of members, on 12 cores of its own: `backup-during-partition`, `rolling-restart`, `one-way-cuts`,
+`remove-paused-member` and `shrink-and-grow`. It had 91,445 calls, and the slowest answer took 1.9 s.
+
 ## Release 0.4.0
 
 On commit 702e484 of 0.4.0, one run of `--seed 2 --faults all --background-rate 400000` passes on 24 cores, with 432,294 calls and a slowest answer of 2.3 s.

@@ -22,5 +22,6 @@ AMD EPYC with 32 virtual cores. The runs on 12 and on 20 cores shared it.
 | The same on numbered seats at 60,000/s | 58c5479d | 1,026 | Passed |
 | `star`, `link-chain`, `triangle-tail` | 58c5479d | 1,853, 1,395, 920 | Passed |
 | `slow-disks` | 58c5479d | 3,765 | Passed |
-| `recovery-storm-unbatched`, `recovery-storm-acknowledged` | 58c5479d | 2,961, 3,645 | Failed: 24,857 and 31,528 refusals, so only 31,448 and 30,083 of 50,000 commands were left to recover |
+| `recovery-storm-unbatched`, `recovery-storm-acknowledged` | 58c5479d | 2,961, 3,645 | Failed: 24,857 and 31,528 refusals, since 12 cores admit only 32,768 open instances and the scenarios need 50,000 |
+| `platform` with 10,000 events and two readers at 50,000/s, through an upgrade of all five, the finalization and a restart | 686b327d | 1,006 | Every command executed. The readers, of the first build, blocked the finalization until they were stopped |
 | `power-loss-all` at 30,000/s, on 16 shared cores at a load average of 265 | 0a779e2a | 10,322 | Failed: served again after 44 s. A `wipe` that followed was stopped |

@@ -25,7 +25,7 @@ final class UpgradeCommand {
             return "Not every member answers, so the cluster version cannot be raised.";
         }
         return commonVersion.get() > version
-                ? "Every member supports version %d. 'seatlog upgrade finalize' raises it, and rules out a rollback."
+                ? "Every member supports version %d. 'seatlog upgrade finalize' raises it unless a reader is too old, and rules out a rollback."
                         .formatted(commonVersion.get())
                 : "Version %d is the highest that every member supports.".formatted(version);
     }
