@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A process that serves stale reads from its own copy of the state, and forwards everything else. It never votes. */
 public final class ReadReplica implements AutoCloseable {
-    /** Reads must not starve the follower. With more cores it has a spare one, and otherwise the higher priority. */
+    /** With more cores, the follower has one without an event loop. */
     private static final int MAX_CORES_WITHOUT_SPARE = 4;
 
     private static final int MAX_EVENT_LOOP_COUNT = 16;
@@ -165,10 +165,9 @@ public final class ReadReplica implements AutoCloseable {
     private static FrontEnd startFrontEnd(ForwardingLog log, FrontEndOptions options, List<Route> routes)
             throws IOException {
         int coreCount = Runtime.getRuntime().availableProcessors();
-        if (coreCount > MAX_CORES_WITHOUT_SPARE) {
-            return FrontEnd.start(log, options, routes, Math.min(coreCount - 1, MAX_EVENT_LOOP_COUNT));
-        }
-        FrontEnd frontEnd = FrontEnd.start(log, options, routes, coreCount);
+        int loopCount = coreCount > MAX_CORES_WITHOUT_SPARE ? Math.min(coreCount - 1, MAX_EVENT_LOOP_COUNT) : coreCount;
+        FrontEnd frontEnd = FrontEnd.start(log, options, routes, loopCount);
+        // Following takes several threads. If reads could starve them, a stale reader would never catch up.
         frontEnd.lowerEventLoopPriority();
         return frontEnd;
     }

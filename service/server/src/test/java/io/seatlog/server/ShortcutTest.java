@@ -115,10 +115,10 @@ class ShortcutTest implements StateClock {
             /v1/events/7/sections/0                    | Via: a~                    | Via: a~Origin: http://b~   | 403 | false
             /v1/events/7/sections/0                    | Origin: http://localhost~  | Origin: http://localhosu~  | 403 | false
             /v1/events/7/sections/0                    | Via: a~                    | Via: a~Content-Length: 99999~ | 413 | false
-            /v1/events/7/sections/0?maxStalenessMs=199 | ''                         | ''                         | 503 | false
+            /v1/events/7/sections/0?maxStalenessMs=199 | ''                         | ''                         | 503 | true
             /v1/events/7/sections/0?maxStalenessMs=    | ''                         | ''                         | 400 | false
             /v1/events/7/sections/0?x=1                | ''                         | ''                         | 400 | false
-            /v1/events/7/sections/3                    | ''                         | ''                         | 404 | false
+            /v1/events/7/sections/3                    | ''                         | ''                         | 404 | true
             /v1/events/7/sections/                     | ''                         | ''                         | 400 | false
             /v1/events/7/sections/4294967296           | ''                         | ''                         | 400 | false
             /v1/events/18446744073709551623            | ''                         | ''                         | 400 | false
@@ -137,7 +137,8 @@ class ShortcutTest implements StateClock {
             assertThat(client.sendRequest(request)).isEqualTo(expected);
         }
         assertThat(expected.status()).isEqualTo(status);
-        assertThat(status < 400 && routedCount.get() == 0).isEqualTo(takesShortcut);
+        assertThat(!List.of(400, 403, 413).contains(status) && routedCount.get() == 0)
+                .isEqualTo(takesShortcut);
     }
 
     @Test

@@ -28,6 +28,10 @@ final class ErrorResponses {
         if (cause instanceof InvalidInputException exception) {
             return convertInvalidInput(request, exception);
         }
+        return convertStatus(cause);
+    }
+
+    static Response convertStatus(Throwable cause) {
         Status status = Status.fromThrowable(cause);
         return Response.createError(
                 switch (status.getCode()) {

@@ -88,12 +88,19 @@ final class KnownHeaders {
             hasDeclined = response == null;
             input.skipBytes(hasDeclined ? 0 : requestBytes);
             return response;
-        } catch (InvalidInputException | StatusException _) {
+        } catch (StatusException exception) {
+            // A stale reader refuses every read, which must not cost more than answering it.
+            hasDeclined = false;
+            input.skipBytes(requestBytes);
+            return OutgoingResponse.encodeResponse(
+                            ErrorResponses.convertStatus(exception), CachePolicy.NO_STORE, List.of(), false)
+                    .createBuffer(allocator);
+        } catch (InvalidInputException _) {
             return null;
         }
     }
 
-    /** Whether the last request had these headers, but {@code routeShortcut} gave no response, as when it is refused. */
+    /** Whether the last request had these headers, but {@code routeShortcut} gave no response. */
     boolean isDeclinedBy(Shortcut routeShortcut) {
         return hasDeclined && shortcut.equals(routeShortcut);
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Shortcut {
     /**
-     * Returns the whole response that the route would give. After null or an exception, the route gets the request, so a shortcut
+     * Returns the whole response that the route would give. After null or invalid input, the route gets the request, so a shortcut
      * must change nothing. Runs on the connection's event loop.
      */
     @Nullable
