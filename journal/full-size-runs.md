@@ -93,6 +93,20 @@ One run each. The first three rows had five replicas on 12 cores. The others had
 | 19 flipped bits in `snapshot-data` of a killed replica, at 30,000/s | It rejoined unaided, and fetched 115 MB of about 260 MB, with the table and 20 s of changes. The check was clean |
 | `backup --base` 34 s after a full one, at 30,000/s | Downloaded 97 of 317 MB, and restored to its own 4,141,197 sold items. The next one, after the load, restored to those of another replica's full backup |
 
+### A rebuild against a replica that stays down
+
+Five replicas and the load shared 12 cores, with 25,000 events at 150,000/s, once each. Sao Paulo received at most 200 Mbit/s. Both checks were clean.
+
+| | Rebuilt, 160 s | Down, 100 s |
+|---|---|---|
+| Median of each second's p99, from 10 to 100 s, during the transfer | 315 ms | 312 ms |
+| The other regions' p99 of the whole run | 970 ms | 691 ms |
+| Refused | 165,835 | 610 |
+
+The transfer thus costs the others 1%. The whole run misses the 10%, and says little: the restore takes the others' cores on a shared machine, and the baseline's slowest seconds were its first.
+The laggard discarded its backlog in the first round, and its source held at most 376 MiB of instances in the samples. This has not run at full size. With three replicas it cannot
+work, since the source is then one of the two peers that must have truncated.
+
 ## Earlier formats
 
 For each of the three releases, three replicas executed 510,637 commands and were killed. Release 0.5.0 then started three times on each directory, and was killed as soon as a manifest changed:
