@@ -103,7 +103,7 @@ Five replicas and the load shared 12 cores, with 25,000 events at 150,000/s, onc
 | The other regions' p99 of the whole run | 970 ms | 691 ms |
 | Refused | 165,835 | 610 |
 
-The transfer thus costs the others 1%. The whole run misses the 10%, and says little: the restore takes the others' cores on a shared machine, and the baseline's slowest seconds were its first.
+The transfer thus costs the others 1%. The whole run misses the 10%, and says little: all refusals came in the 12 s after the restore, when the replicas alone took 8.8 of the shared cores, and the baseline's slowest seconds were its first.
 The laggard discarded its backlog in the first round, and its source held at most 376 MiB of instances in the samples. This has not run at full size. With three replicas it cannot
 work, since the source is then one of the two peers that must have truncated.
 
