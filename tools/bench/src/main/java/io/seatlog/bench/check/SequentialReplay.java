@@ -284,14 +284,17 @@ final class SequentialReplay {
         }
     }
 
-    /** Returns the number of seats that it could not compare, because the model has later commands on them. */
+    /** Returns the number of seats that it could not compare, because the model lacks them or has later commands on them. */
     synchronized int compareState(String replicaName, StatePage page) {
         int skippedCount = 0;
         for (int index = 0; index < page.getOwnersCount(); index++) {
             int seat = page.getFirstSeat() + index;
             long owner = page.getOwners(index);
             long expiryMillis = page.getExpiriesMs(index);
-            if (model.getLatestTimestampMicros(seat) > page.getWatermarkMicros()) {
+            if (seat >= run.seatCount()) {
+                // The capacity has grown since the start. The run sends no command on the new seats.
+                skippedCount += owner == 0 && expiryMillis == 0 ? 0 : 1;
+            } else if (model.getLatestTimestampMicros(seat) > page.getWatermarkMicros()) {
                 skippedCount++;
             } else if (model.getOwner(seat) != owner || model.getExpiryMillis(seat) != expiryMillis) {
                 findings.addViolation(

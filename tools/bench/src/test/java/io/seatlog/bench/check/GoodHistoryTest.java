@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
+import io.seatlog.api.history.StatePage;
 import io.seatlog.bench.check.CheckReport.Verdict;
 import io.seatlog.bench.check.ScriptedRun.Replica;
 import io.seatlog.bench.check.ScriptedRun.Request;
@@ -23,6 +24,18 @@ class GoodHistoryTest {
         assertThat(report.verdict()).as("%s", report).isEqualTo(Verdict.CLEAN);
         assertThat(report.checkedCommands()).isEqualTo(expectedCommandCount);
         return report;
+    }
+
+    @Test
+    void acceptsFreeSeatsThatTheCapacityHasGainedDuringTheRun() {
+        var run = new ScriptedRun(true);
+        run.executeEverywhere(1_000, run.submit(0, HOLD, 1, 3));
+        var page = StatePage.newBuilder().setFirstSeat(ScriptedRun.SEAT_COUNT);
+        page.addOwners(0).addExpiriesMs(0).addOwners(7).addExpiriesMs(0);
+        assertThat(run.checker.replay.compareState("a", page.build()))
+                .as("the seats that were not compared")
+                .isOne();
+        assertClean(run.finishRun(), 1);
     }
 
     @Test
