@@ -39,7 +39,7 @@ The hot event's commands are serial, so no split by keys gains more than a facto
   - An expiry set a flag in its cart. That now follows from the event's time.
   - The heap of deadlines kept stale entries, and read arbitrary cells to drop them. `HoldTable` removes an entry when its hold ends, and finds expiries through a tree of lower bounds.
   - Crediting an expired hold rewrote its cell. The flag now has its own half word.
-- Released carts are removed by a fourth task, in the segments that the window does not use.
+- There are four lanes. Released carts are removed by one more task, in the segments that the window does not use.
 
 `CatalogLanesTest` compares real threads with the sequential model, and their checkpoints byte by byte. It fails when the scheduler ignores shared segments. It did not fail when the cleanup
 ignored them, so `LaneScheduleTest` checks that rule directly. The simulator splits every batch, and runs the lanes in a random order.
@@ -54,8 +54,31 @@ ignored them, so `LaneScheduleTest` checks that rule directly. The simulator spl
 | Commands as flat words, results as bytes, and prefetch loops without a list | 1,564 and 1,523 per command of lane 0 | 1,359 and 1,387 |
 | Cleanup beside the lanes | 106 to 112 of cleanup on the executor | 12 to 15 |
 | Held seats counted from the owner's carts, not in the limit counts | 1,066 and 878 per command of lane 0 | 978 and 805 |
+| A fourth lane, with 50,000 events and only two helpers | 663 and 688 | 664 and 628: within the noise |
+| Checkpoints encoded on the lanes' threads, in the same runs | 122 and 147 | 122 and 120, before the slices were doubled |
+| **All together, on the executor, with cleanup and checkpoints** | **1,644, 1,228, 1,284** | **644, 615, 665**, and 820 to 880 on other threads |
 
-The price is CPU time: about a quarter more in all, for the scheduling, the wake-ups and the headers of more segments.
+The price is CPU time: about a fifth more in all, for the scheduling, the wake-ups and the headers of more segments.
+
+## In a cluster
+
+Each row is one run, and every check was clean. The executor's time includes the graph, the listeners and the captures.
+
+| Machines and load | Result | Executor |
+|---|---|---|
+| Three replicas and the bench on 12 cores; 300,000/s on 2,500 events | No refusal; p99 234 ms with a quorum at 226 ms | 1.27 µs, of which 0.57 in windows. It was not busy, so it also decoded. |
+| Five replicas and the bench on 32 virtual cores of an AMD EPYC; the scenario `platform` | 537,000/s of 600,000; p99 1,203 ms, and the same outside the hot event and for successful holds | 1.45 µs, from 2.7 |
+| The same; `platform-kill-one` | Each second's p99 was 229 to 287 ms before the kill, and 349 to 510 ms until the restart. Then it overloaded: 6% refused, slowest answer 2,615 ms | 0.81 cores |
+| Five voters on 8 virtual cores each; 250,000 events, before the last three changes | 580,000/s of 600,000; p99 1,101 ms | 1.3 µs |
+
+A run with 250,000 events on the 32 cores did not end within its limit of 330 s.
+
+## What stands in the way
+
+- The target was 0.8 µs in a cluster, and the executor takes 1.3 to 1.45: twice its time alone. I did not separate shared hardware threads, shared caches and the costlier commands of an overload.
+- On 32 cores, the helpers ran for 0.70 cores and waited in the run queue for 0.48. A lane that has started and is descheduled stops the executor, for up to 27 ms.
+- An overload sustains itself. A refused release leaves its hold to expire, which costs more, and keeps the cart for 60 s instead of 10.
+- Lane 0 is the floor. By the profile, 54% of it uses the tables of carts and owners, not the event. The next factor needs that work on other threads, as in the pipeline by table.
 
 ## Wrong guesses
 
@@ -76,6 +99,10 @@ optimizations and the parallel collector each changed it by less than the noise 
 ## Stalls
 
 A sampler found the executor stopped for 70 ms in clearing the marks of limit counts, and for 35 ms in the cleanup, where the stack of tombstones doubled. Counts now have no marks, and stacks grow by pages.
+
+## Warm-up
+
+No batch of the JIT warm-up was split, so the helper threads never started, and most of the scheduler stayed out of the optimizing compiler. It now sends bursts on eight events. I checked that both happen, and did not measure the gain alone.
 
 ## Holds over a limit
 
