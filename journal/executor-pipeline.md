@@ -72,7 +72,7 @@ At 400,000/s of the reference workload a warm executor takes 0.18 cores on the I
 - **Platform:** at 600,000/s, 72% of the executor's samples are in the catalog's windows and 8% in captures. All else is at most 0.28 µs per command, instead of 0.85. The executor also waits for a quarter of the time: a sampler found it
   up to 27 ms in `awaitLanes` and 24 ms in the scheduler, behind threads that had lost their core. The lanes waited 0.37 cores on the run queue, with 24 of 32 vCPUs busy.
 - **The highest rate:** the shared disk. In the slowest 1% at 2,500,000/s, the two syncs took 76 and 89 ms, and the executor's queue 11 ms, on 19 of 32 cores. The rate then settles at 2,000,000/s,
-  which fits five times about 45 bytes at the [throttled 450 MB/s](throughput.md#the-disk); the disk's throughput was not recorded. SOFAJRaft writes no feed, and sustained 2,500,000/s for 20 s.
+  which would be 45 bytes per command and replica at the [throttled 450 MB/s](throughput.md#the-disk). The disk's throughput was not recorded. SOFAJRaft writes no feed, and sustained 2,500,000/s for 20 s.
 - **Without the disk,** a replica's 1.5 µs and the load's 1.3 µs per command would fill 32 vCPUs at about 3,600,000/s. That is computed.
 - **Early execution** takes 22% of one replica's executor at 400,000/s, about half of it cache misses in a table of 8 MB. A table that fits the cache would need generations of bits, for an estimated 0.01 cores. Not built.
 
