@@ -76,6 +76,11 @@ The commands' median per-second p99 was 250 ms beside 2,700,000 reads/s, and 259
 The p99 age was 355 to 543 ms on six readers, and 0.7 to 1.9 s on those whose voter was starved or far away. Five followed a distant voter because the nearest had been
 sending another backup; their download ran at 17 to 30 MB/s, and took 183 s or more instead of 55 s. A reader now waits for a much nearer voter. That was not measured again.
 
+**With everything at once, four readers never recovered.** At 600,000 commands/s offered, with saturating pipelined reads on 20,000 connections, six readers served 250,000 to 335,000/s
+each, at a p99 age of 1.3 to 8 s. Four fell behind in the first seconds and stayed 17 to 41 s old. A refusal took the decoder and the router, so the loops grew from 2.0 to 4.4 cores, and
+the follower and its lanes waited for a core 42% and 78% of the time. One spare core had sufficed only for a follower of one thread.
+Now the loops have a lower priority at any core count, and a refusal takes the shortcut. That was not measured again.
+
 ## Faults
 
 `bench --workload platform --events 500 --rate 30000 --readers 3 --read-rate 3000`, on 12 cores, paused one reader for 8 s, killed another, and wiped the first.
@@ -119,5 +124,24 @@ catalog and the host cannot be told apart. The compiler still took 8%.
 
 A voter pays mostly per message, so a reader sends at most one batch per millisecond, and reads of numbered seats share `GetSeats` calls.
 
-`bench --readers 5 --connections 19000 --interface http --rate 400000` on that machine executed 290,000/s with a p99 of 2,240 ms, and the rest was refused; the aim is
-230 ms. The generator took 10.7 cores and the voters 5.6; the readers' use was not recorded. The limit of 20,000 open files kept the generator below 20,000 connections.
+## 20,000 connections
+
+The aim is 400,000 commands/s at a p99 of 230 ms, and **it is missed**. One run each of `bench --interface http --rate 400000`, without TLS, on one 32-vCPU AMD EPYC. Every check was clean.
+The limit of 20,000 open files keeps one generator below 20,000 connections, so `bin/bench-connections` runs one per region.
+
+| Path | Connections | Executed/s | p99, ms | Voters' cores | Generators' cores | vCPU wait, s |
+|---|---|---|---|---|---|---|
+| Five readers, generator with Netty's codec on NIO | 19,000 | 290,000 | 2,240 | 5.6 | 10.7 | |
+| Five readers | 19,000 | 374,000 | 2,109 | 5.3 | 8.5 | 22 |
+| Directly | 19,500 | 384,000 | 1,312 | 19.6 | 9.1 | 29 |
+| Directly, five generators | 20,000 | 305,000 | 2,320 to 2,591 by region | 18.3 | 10.6 | 121 |
+
+The machine is saturated: the direct run used 28.7 cores. The generator fell from 37 to 23 µs per command with its checker, by writing and parsing the bytes itself, on epoll.
+The voters take 51 µs per command, of which about 14 remain behind readers, so a command on its own connection costs an event loop about 37 µs.
+
+A profile on the Xeon, at 125,000/s, gave 27 µs: a third in system calls, 12% JSON, 5% the HTTP decoder, and the rest flat across Netty's handlers, buffers and futures.
+A connection is used every 50 ms, so its objects are probably out of the cache each time. The limit is the kernel's 9 µs on each side, or 7 cores for both.
+The [shortcut](#one-reader-at-the-peak) of reads would save about a quarter if commands had one. Flushing at once and bypassing the idle timer gained nothing: 1.7 against 1.6 cores at 40,000/s
+(the commit "Flush the response of a connection with few requests at once").
+
+Each voter would need about 4 cores on a machine of its own, and its generator 2. That was not measured.
