@@ -144,4 +144,5 @@ A connection is used every 50 ms, so its objects are probably out of the cache e
 The [shortcut](#one-reader-at-the-peak) of reads would save about a quarter if commands had one. Flushing at once and bypassing the idle timer gained nothing: 1.7 against 1.6 cores at 40,000/s
 (the commit "Flush the response of a connection with few requests at once").
 
-Each voter would need about 4 cores on a machine of its own, and its generator 2. That was not measured.
+Each voter would need about 4 cores on a machine of its own, and its generator 2. Separate virtual machines could not show that: with TLS they executed 191,000/s
+at a p99 of 1.8 to 2.7 s, since each generator's tunnel was saturated at about 45,000 exchanges/s.
