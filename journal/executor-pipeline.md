@@ -73,7 +73,8 @@ At 400,000/s of the reference workload a warm executor takes 0.18 cores on the I
   up to 27 ms in `awaitLanes` and 24 ms in the scheduler, behind threads that had lost their core. The lanes waited 0.37 cores on the run queue, with 24 of 32 vCPUs busy.
 - **The highest rate:** the shared disk. In the slowest 1% at 2,500,000/s, the two syncs took 76 and 89 ms, and the executor's queue 11 ms, on 19 of 32 cores. The rate then settles at 2,000,000/s,
   which would be 45 bytes per command and replica at the [throttled 450 MB/s](throughput.md#the-disk). The disk's throughput was not recorded. SOFAJRaft writes no feed, and sustained 2,500,000/s for 20 s.
-- **Without the disk,** a replica's 1.5 µs and the load's 1.3 µs per command would fill 32 vCPUs at about 3,600,000/s. That is computed.
+- **Without the disk,** on `/dev/shm`, 2,740,000/s of an offered 3,200,000 executed for 20 s, with a p99 of 1.1 s. The replicas took 22.7 cores, or 1.7 µs per command each; I had computed 3,600,000/s from the runs above.
+  That run has no profile. At its cost, 4,000,000/s would need 33 cores for the replicas alone, and the executor with its helpers was under a third of a replica in the runs above.
 - **Early execution** takes 22% of one replica's executor at 400,000/s, about half of it cache misses in a table of 8 MB. A table that fits the cache would need generations of bits, for an estimated 0.01 cores. Not built.
 
 ## Wrong guesses
