@@ -165,15 +165,17 @@ class EpochChangeTest {
         });
     }
 
-    @Test
-    void rolledBackFirstReplicaDoesNotServeAloneOnceItsConfigurationHasALaterEpoch() {
+    /** Without a delay, a notice of epoch 2 that is still in transit reaches the restarted replica. */
+    @ParameterizedTest
+    @CsvSource({"0, 'Not voting: no position marker'", "1, 'the disk is in epoch 1, but epoch 2 has started'"})
+    void rolledBackFirstReplicaDoesNotServeAloneOnceItsConfigurationHasALaterEpoch(
+            int delaySeconds, String expectedNotice) {
         runScript(1, () -> {
             SimulatedDisk oldDisk = getHost(0).disk.copy();
             changeEpoch(planMembers(0, 1, 2));
 
             isolateHosts(0b001, 15 * SECOND);
-            // No notice may still be in transit.
-            advanceTime(SECOND);
+            advanceTime(delaySeconds * SECOND);
             getHost(0).configuredEpochNumber = 2;
             restoreDisk(0, oldDisk);
             advanceTime(10 * SECOND);
@@ -182,7 +184,7 @@ class EpochChangeTest {
             assertThat(getProcess(0).getStatus().notices())
                     .singleElement()
                     .asString()
-                    .contains("the disk is in epoch 1, but epoch 2 has started");
+                    .contains(expectedNotice);
         });
     }
 
