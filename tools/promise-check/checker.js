@@ -262,8 +262,8 @@ function* checkProgress(requests, intervals) {
 /** @param {History} history @param {Attempt} attempt */
 function isReaderUnreachable({ readerFaults = [] }, { replica, sentMs, endedMs = Infinity }) {
   return readerFaults.some(
-    ({ reader, name, startMs, recoveredMs = Infinity }) =>
-      reader === replica && ['pause', 'cut-off'].includes(name) && startMs < endedMs && sentMs < recoveredMs,
+    ({ reader, name, startMs, endMs = Infinity }) =>
+      reader === replica && ['pause', 'cut-off'].includes(name) && startMs < endedMs && sentMs < endMs,
   );
 }
 

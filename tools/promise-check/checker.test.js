@@ -189,15 +189,15 @@ for (const [name, expectedKinds, calls] of RESTART_CASES)
   });
 
 const UNKNOWN_AT_READER = { ...UNKNOWN_HOLD, attempts: [{ ...UNKNOWN_HOLD.attempts[0], replica: 'reader-1' }] };
-for (const [reader, recoveredMs, expectedKinds] of /** @type {[string, number, string[]][]} */ ([
+for (const [reader, endMs, expectedKinds] of /** @type {[string, number, string[]][]} */ ([
   ['reader-1', 100, []],
   ['reader-1', -100, ['RESTART_FAILED_REQUEST']],
   ['reader-2', 100, ['RESTART_FAILED_REQUEST']],
 ]))
-  testHistory(`an unknown outcome at reader-1, with ${reader} cut off until ${recoveredMs} ms`, expectedKinds, {
+  testHistory(`an unknown outcome at reader-1, with ${reader} cut off until ${endMs} ms`, expectedKinds, {
     calls: [...SALE, UNKNOWN_AT_READER],
     intervals: ROLLING_RESTART,
-    readerFaults: [{ reader, name: 'cut-off', startMs: -200, recoveredMs }],
+    readerFaults: [{ reader, name: 'cut-off', startMs: -200, endMs, recoveredMs: 200 }],
   });
 
 const backgroundSeconds = [{ startMs: 0, due: 100, sent: 89, executed: 89 }];

@@ -67,7 +67,7 @@
  * @property {number} stalenessMs
  * @property {string} states The packed states from seat 0, in base64.
  *
- * @typedef {{reader: string, name: string, startMs: number, recoveredMs?: number}} ReaderFault
+ * @typedef {{reader: string, name: string, startMs: number, endMs?: number, recoveredMs?: number}} ReaderFault
  *
  * @typedef {object} Backup
  * @property {string} file

@@ -123,8 +123,9 @@ export async function startReaders(cluster, readerCount, seed) {
       const fault = { reader: reader.name, name: `${names.pop()}`, startMs: getTimeMs() };
       faults.push(fault);
       await READER_FAULTS[fault.name](reader, random);
+      fault.endMs = getTimeMs();
       // The voters may have no quorum meanwhile, so only the end of the run sets a deadline.
-      for (const endMs = getTimeMs(); !(await reader.isCurrent(endMs)); await sleep(100))
+      for (; !(await reader.isCurrent(fault.endMs)); await sleep(100))
         if (getTimeMs() > stopMs + RECOVERY_TIMEOUT_MS) return;
       fault.recoveredMs = getTimeMs();
     }
