@@ -3,7 +3,10 @@ package io.seatlog.server.feed;
 import static io.seatlog.server.feed.FeedFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.seatlog.api.CartChangeColumns;
 import io.seatlog.api.CartColumnReader;
+import io.seatlog.api.CartInfo;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.api.ChangeFilter;
 import io.seatlog.api.ExpiryNotice;
@@ -27,6 +30,8 @@ import io.seatlog.model.RandomCommands;
 import io.seatlog.seats.SeatOperation;
 import io.seatlog.seats.SeatState;
 import io.seatlog.seats.StoredSeat;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +42,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -280,6 +286,65 @@ class RandomHistoryTest {
         }
         assertThat(changes).hasSize(successesByRequestId.size()).isEqualTo(expectedChanges);
         assertThat(operations).hasSizeGreaterThanOrEqualTo(7);
+    }
+
+    /** Decodes as feed.proto describes, since {@link CartColumnReader} could share a mistake with the encoder. */
+    @Test
+    void cartColumnsHaveTheResultsInTheDocumentedLayout() throws Exception {
+        var request = WatchRequest.newBuilder().setFailedCommands(WatchRequest.FailedCommands.FAILED_COMMANDS_NONE);
+        Set<Byte> operations = new HashSet<>();
+        for (var batch : FeedFixture.readBatches(replica.openReader(request, 0), 100)) {
+            CartChangeColumns columns = batch.getCartChanges();
+            ByteBuffer requestIds = columns.getRequestIds().asReadOnlyByteBuffer();
+            ByteBuffer itemCounts = wrapColumn(columns.getItemCounts());
+            ByteBuffer newOwners = wrapColumn(columns.getNewOwners());
+            for (int index = 0, itemIndex = 0; requestIds.hasRemaining(); index++) {
+                CatalogRecord record =
+                        successesByRequestId.get(new UUID(requestIds.getLong(), requestIds.getLong()).toString());
+                var command = (CatalogCommand.CartCommand) record.command();
+                List<Item> items = readItems(columns, itemIndex, itemCounts.getShort());
+                List<Item> freedItems = readItems(columns, itemIndex + items.size(), itemCounts.getShort());
+                itemIndex += items.size() + freedItems.size() + itemCounts.getShort();
+                var state = CartInfo.State.forNumber(columns.getCartStates().byteAt(index));
+                assertThat(new CatalogResult.CartResult(
+                                readLong(columns.getTimesMs(), index),
+                                CartState.valueOf(state.name()),
+                                readLong(columns.getVersions(), index),
+                                readLong(columns.getExpiriesMs(), index),
+                                items,
+                                freedItems,
+                                List.of()))
+                        .isEqualTo(record.result());
+                byte operation = columns.getOperations().byteAt(index);
+                assertThat(CartChangeColumns.Operation.forNumber(operation).name())
+                        .isEqualTo(command.getOperation().name());
+                assertThat(readLong(columns.getCartIds(), index)).isEqualTo(command.cartId());
+                assertThat(readLong(columns.getOwners(), index)).isEqualTo(command.owner());
+                if (command instanceof CatalogCommand.Transfer transfer) {
+                    assertThat(newOwners.getLong()).isEqualTo(transfer.newOwner());
+                }
+                operations.add(operation);
+            }
+        }
+        assertThat(operations).hasSizeGreaterThanOrEqualTo(7);
+    }
+
+    private static ByteBuffer wrapColumn(ByteString column) {
+        return column.asReadOnlyByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private static long readLong(ByteString column, int index) {
+        return wrapColumn(column).getLong(Long.BYTES * index);
+    }
+
+    private static List<Item> readItems(CartChangeColumns columns, int firstIndex, int itemCount) {
+        return IntStream.range(firstIndex, firstIndex + itemCount)
+                .mapToObj(index -> new Item(
+                        readLong(columns.getItemEvents(), index),
+                        wrapColumn(columns.getItemSections()).getShort(Short.BYTES * index),
+                        wrapColumn(columns.getItemFirstSeats()).getInt(Integer.BYTES * index),
+                        wrapColumn(columns.getItemSeatCounts()).getInt(Integer.BYTES * index)))
+                .toList();
     }
 
     @Test
