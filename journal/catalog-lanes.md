@@ -66,6 +66,7 @@ Each row is one run, and every check was clean. The executor's time includes the
 
 | Machines and load | Result | Executor |
 |---|---|---|
+| Five replicas and the bench on 4 cores; 1,000/s on one event for 30 s | No refusal; p99 215 ms | 0.02 cores |
 | Three replicas and the bench on 12 cores; 300,000/s on 2,500 events | No refusal; p99 234 ms with a quorum at 226 ms | 1.27 µs, of which 0.57 in windows. It was not busy, so it also decoded. |
 | Five replicas and the bench on 32 virtual cores of an AMD EPYC; the scenario `platform` | 537,000/s of 600,000; p99 1,203 ms, and the same outside the hot event and for successful holds | 1.45 µs, from 2.7 |
 | The same; `platform-kill-one` | Each second's p99 was 229 to 287 ms before the kill, and 349 to 510 ms until the restart. Then it overloaded: 6% refused, slowest answer 2,615 ms | 0.81 cores |
