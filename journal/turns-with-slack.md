@@ -38,8 +38,11 @@ In three simulated seeds each, the slowest answer went from 383 to 388 ms with a
 
 When 1% loss began on clean links, all three runs had answers of 316 to 331 ms, and 0.4.0 had at most 239 ms. On a path without loss a repair covered 32 datagrams, so each was in
 only 2.5 repairs, and three losses among them needed a retransmission. By estimate, that happens once among 20 links before the first report of the loss. A repair now covers 64.
+That is not the whole cause: on the Xeon, one of the first two onsets with 64 still had an answer after 319 ms. The figures on the EPYC are from before this change.
 
 ## What stands in the way
+
+On 12 cores of the Xeon, the first 15 s took 3.8 cores in both of two clusters, with a p99 of 215.4 and 213.8 ms. 0.4.0 was not run there. The rest is for the EPYC.
 
 The target is 0.84 cores per replica, and a replica takes 0.95 to 1.08 in the first 15 s. The estimated floor is 0.51 without the feed.
 
@@ -55,4 +58,4 @@ The target is 0.84 cores per replica, and a replica takes 0.95 to 1.08 in the fi
 | The checker's history, collector | 0.04 | |
 
 In the transport, front end, log and protocol, no function above the system calls has 2% of the process's profile. A millisecond more per turn saves about 5%, and adds a millisecond to a p99 that has none to spare.
-A command allocates about 490 bytes. The JDK's AES-GCM alone takes 65 of them, and the batch and the table entry keep another 65, so the target of 100 needs another cipher library and pooled batches.
+By a sampling profiler, a command allocates about 360 bytes, or 290 without the feed. The JDK's AES-GCM alone takes about 60 of them, and the batch and the table entry keep another 65, so the target of 100 needs another cipher library and pooled batches.
