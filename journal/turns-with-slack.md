@@ -38,7 +38,7 @@ In three simulated seeds each, the slowest answer went from 383 to 388 ms with a
 
 When 1% loss began on clean links, all three runs had answers of 316 to 331 ms, and 0.4.0 had at most 239 ms. On a path without loss a repair covered 32 datagrams, so each was in
 only 2.5 repairs, and three losses among them needed a retransmission. By estimate, that happens once among 20 links before the first report of the loss. A repair now covers 64.
-That is not the whole cause: on the Xeon, one of the first two onsets with 64 still had an answer after 319 ms. The figures on the EPYC are from before this change.
+That is not the whole cause: on the Xeon, two of three onsets with 64 still had answers after 316 and 319 ms. The figures on the EPYC are from before this change.
 
 ## What stands in the way
 

@@ -14,7 +14,7 @@ final class RepairSchedule {
     /** Covering costs CPU time per symbol, so a path without loss for this long gets {@link #LOSSLESS_COVERED_COUNT}. */
     static final long LOSSLESS_NANOS = 10_000_000_000L;
 
-    /** Each source symbol is still in five repair symbols. With half as many, the onset of 1% loss usually needs a retransmission. */
+    /** Each source symbol is still in five repair symbols. See journal/turns-with-slack.md. */
     static final int LOSSLESS_COVERED_COUNT = 64;
 
     /** One lost datagram among 10,000 raises the smoothed loss ratio above this. */
