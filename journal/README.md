@@ -9,7 +9,6 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Admission under overload](admission.md)
 - [Giving up on a silent replica after 40 ms](announcement-deadline.md)
 - [Time per command in the applier](applier-speed.md)
-- [Taking work off the executor's thread](executor-pipeline.md)
 - [Backup and restore](backup-and-restore.md)
 - [The baseline](baseline.md)
 - [Isolated regions and random faults in the benchmark](bench-faults.md)
@@ -35,15 +34,18 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Start-up time of the client commands](command-startup.md)
 - [Commands got no final status, or got it late](commands-without-final-status.md)
 - [Learning commits: leases or unanimous votes](commit-learning.md)
+- [The compiler's share of a sale's first minute](compiler-share.md)
 - [Conflict detection for votes](conflict-detection.md)
 - [A congested disk](congested-disk.md)
 - [Turns that skip the critical path](critical-path-turns.md)
 - [Emulating the WAN on datagrams](datagram-emulation.md)
 - [Layout of the deduplication table](deduplication-table.md)
+- [Freeing a laggard's reserve without a snapshot](discarded-backlog.md)
 - [Sending past a slow sync](early-messages.md)
 - [Epochs](epochs.md)
-- [The feed's CPU time, and carts at catch-up speed](feed-cpu-and-cart-columns.md)
+- [Taking work off the executor's thread](executor-pipeline.md)
 - [Carts in columns by default, a cheaper writer, and the index's collisions](feed-columns-and-index.md)
+- [The feed's CPU time, and carts at catch-up speed](feed-cpu-and-cart-columns.md)
 - [A feed cursor that works on any replica](feed-cursor.md)
 - [History that a snapshot skips](feed-history-in-snapshots.md)
 - [The change feed on disk](feed-on-disk.md)
@@ -62,7 +64,6 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [JVM options for replicas and client commands](jvm-options.md)
 - [Latency in virtual time](latency-simulation.md)
 - [Newcomers that copy first](learners.md)
-- [Old images of a retired epoch](retired-epochs.md)
 - [The log grows while nothing is decided](log-grows-without-decisions.md)
 - [Lookahead and its policy](lookahead.md)
 - [Monitoring shows stale state as current](monitoring-shows-stale-state.md)
@@ -79,7 +80,6 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [One pipeline for the server and the simulator](pipeline.md)
 - [Planted bugs in the core](planted-bugs.md)
 - [Runs of the promise check](promise-check-runs.md)
-- [Runs of the scenarios](scenario-runs.md)
 - [The comparison with Raft](raft-comparison.md)
 - [Read replicas](read-replicas.md)
 - [The speed of a reader](reader-throughput.md)
@@ -89,9 +89,10 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Recovering 50,000 instances in 2 s](recovery-storm.md)
 - [Relaying around cut links](relaying.md)
 - [Writing each request ID once](request-ids-once.md)
-- [Freeing a laggard's reserve without a snapshot](discarded-backlog.md)
 - [Keeping `requestTimeout` under a backlog](request-timeout.md)
 - [Comparing results between replicas](result-comparison.md)
+- [Old images of a retired epoch](retired-epochs.md)
+- [Runs of the scenarios](scenario-runs.md)
 - [Reading the seat map without the executor](seat-map.md)
 - [Page size of the seat inventory](seat-pages.md)
 - [Figures from separate machines](separate-machine-figures.md)
@@ -102,11 +103,13 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [How snapshots are laid out and paced](snapshot-layout.md)
 - [The highest rate](throughput.md)
 - [A late replica stamps ahead](timestamp-lead.md)
+- [Longer turns where the quorum is near](turns-with-slack.md)
 - [Three leads on memory](unbounded-queues-and-failure-handler.md)
 - [Unsynced directory entries and file sizes](unsynced-directory-entries.md)
 - [Leads on lost data and wrong answers](untried-leads.md)
 - [How the log writes, rolls over and truncates](wal-sync-latency.md)
 - [Telling a torn tail from damage](wal-torn-tail-detection.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Bugs and their fixes
 
