@@ -16,6 +16,40 @@ All with `--seed 1 --catalog --readers 2`.
 **Commit 0a779e2a passed** the faults that had violations, and both changes of members, on 12 cores of its own: `backup-during-partition`, `rolling-restart`, `one-way-cuts`,
 `remove-paused-member` and `shrink-and-grow`. It had 91,445 calls, and the slowest answer took 1.9 s.
 
+### A separate checker
+
+An independent tester (a model) recorded 4,303,753 command attempts over HTTPS, in bursts of up to 600, and checked them with its own model of the catalog, which is not in this repository.
+**It found no wrong answer.** The machine was shared, at load averages of up to 265, so the 5 s were not checked.
+
+It checked every reply against the feed and the model, including limits, allocation and the real-time order; 419,483 retries against the first result; 900,278 stale reads against
+the event's history and their age; 89 copies of the feed against each other; and 9,000 ownership queries. It reported all five faults that were planted in one record.
+Numbered seats had only spot checks. gRPC, partitions, clocks, reboots and disk faults had none.
+
+| Build | Commit subject |
+|---|---|
+| A | Record what limits a consumer of carts |
+| B | Record the trial of a paced admission window |
+| C | Mark a figure of the disk as derived |
+| D | Complete the journal's index; the release's code |
+
+| Run | Attempts by build | Result |
+|---|---|---|
+| Five voters and two readers: kills, pauses of up to 38 s, wipes, a kill of all, backups. Beside `bench` at 15,000 to 50,000 commands/s | A 494,438; B 380,115; C 450,519; D 381,133 | Passed |
+| Random kills, pauses and wipes during changes of capacity, after a cancelled and a completed replacement. Beside 25,000 to 60,000/s | A 554,544; B 511,756; D 482,908 | Passed |
+| Replace, add two, `capacity`, remove two; a removed member and an old image return | A 86,819; C 70,889 | Passed; neither served |
+| A backup under load, restored with retries, and advanced by the feed | A 237,296; C 160,022 | Equal results; equal exports, apart from holds, which were not compared |
+| Rolling upgrade, rollback and `upgrade finalize`, with the second build | A 179,956 | Replies passed, but the second build [had no effect](epochs.md), and an old reader kept serving. Both are fixed in B |
+| | B 145,291 | Aborted: the script did not expect the refusal for an old reader. 408 expiry notices were outstanding |
+| | B 168,067 | Voters passed. **The second build's reader stayed `STARTING`,** so the run was ended before its exports |
+| The upgrade from 0.4.0 with sales; then tokens, scopes, gzip and age bounds on repeated reads | A and C, 1,212 checks each | Passed, except that readers ignore `Seatlog-Min-Epoch`, which is now documented |
+
+Two more starts failed in the setup: one on a duplicate key of the script, and one because a large `maxCarts` reserves `catalog_seats`.
+The model was corrected after the first record, and once each after those of B and D, for the choice among failure statuses, an exchange's events, imports, and archived or scanned items.
+
+- **Open:** the check of `bench` ended as incomplete, with an `IndexOutOfBoundsException`, when `seat_count` rose during its run (A).
+  It was also incomplete in three runs that killed the replicas which it was reading, and was stopped early in one.
+- **Open:** the ownership history of an archived event omits a later release, so it shows that hold until its expiry.
+
 ## Release 0.4.0
 
 On commit 702e484 of 0.4.0, one run of `--seed 2 --faults all --background-rate 400000` passes on 24 cores, with 432,294 calls and a slowest answer of 2.3 s.
