@@ -8,7 +8,7 @@
 ## Method
 
 Five voters and one load machine each had a virtual machine with 8 vCPUs of an AMD EPYC (Zen 4) and 32 GiB, with TLS and the five-region round trips. The load machine had no added delay to any voter.
-Each figure is one run of `bench --workload platform --events 250000 --histories 1`, and every check was clean and complete.
+Each figure is one run of `bench --workload platform --events 250000 --histories 1`, and every check was clean and complete unless stated.
 
 - **Phases** are those of [`bench`](../docs/bench.md#phases): means over the middle 10% and over the slowest 1% of the executed commands, so a column adds up.
 - **Shares** are from `/proc`, sampled each second. *Steal* is time in which a vCPU was runnable and the host ran something else. A tunnel process carries each machine's traffic, on its cores.
@@ -88,18 +88,75 @@ Single reads left three cores of a reader idle: the tunnel seems to be the limit
 - **Commands on 20,000 HTTP connections** to the voters, on numbered seats, executed 191,000 of 400,000/s with a p99 of 1.8 to 2.7 s. Every machine had idle cores, and each tunnel took about one. These machines cannot measure that case.
 - **A restore competed with the JIT warm-up.** Without that, and on the faster machines, it takes 16 to 24 s instead of 31 to 59.
 
+## The second table
+
+On "Mark a figure of the disk as derived", at 600,000 commands/s for 120 s, with `-Xmx20g` as the only JVM option. All 67,632,021 commands were checked. **The target of 220 ms without a refusal is missed.**
+
+| Job or phase | Limit, and how it is counted | Measured | Why the last were last |
+|---|---|---|---|
+| **Command, ms: typical, slowest 1%** | | | |
+| Client, network, front end | 4: the round trip to the voter | 14, from the medians | |
+| Admission and batching | 0 | 169, 496 | The offered rate is above the executors' |
+| Proposal's sync | 0.5 | 1.0, 2.3 | |
+| Quorum | 115 to 200, by region | 166, 171; by region 2 to 12 above the limit | |
+| Commit's sync | 0.5 | 1.0, 2.2 | |
+| Announcements and dependencies | 0 in the three far regions | 21, 25; there at most 3 | Virginia waits 58 ms for the far regions' batches |
+| Executor's queue | 0 | 19, 213 | Sydney, whose host withheld 2.2 cores, and Virginia, whose executor took 1.3 times as long as Sao Paulo's |
+| Execution | 0.2: a batch of 500 at 0.4 µs | 21, 293 | The same; a step executes the whole backlog |
+| Reply | 0 | 0.3, 0.5 | |
+| **At the client: p50, p99** | **205** | **410, 1,120**; the best second had a p99 of 225 | |
+| **Executed per second** | 2,500,000 on one thread: an estimated 20 overlapped cache misses of 20 ns | **559,000**, with 6.9% refused | The executor takes 1.1 to 1.5 µs per command, and its helpers 1.6 to 2.5 more |
+| **Machines, s: half, last** | | | |
+| Loading 100,000,000 carts | 40: 0.4 µs per cart | 313; 372 on another five | One executor thread, 98% busy on the slowest of those |
+| Restart of all five, idle: files read | 1, as above | 5, 8 | |
+| The same: state restored | 5, as above | 28, 41 | Virginia had 10 GB of files, and the others 6 |
+| **Cores of 8 per voter, range** | | | |
+| Computing: user time | | 2.5 to 3.6 | Executor 0.63 to 0.82, lanes 0.57 to 0.96, helpers 0.27 to 0.43, collector 0.3 to 0.5, all with system time |
+| Sending: transport thread, tunnel and interrupts | | 0.8 to 1.1 | 35 to 48 MB/s received |
+| Disk: I/O wait | | 0.1 | 53 to 67 MB/s, with the feed |
+| Waiting for the host: steal | | 0.2 to 0.3; Sydney 2.2 | |
+| Idle: waiting for the executor | | 1.9 to 3.7 | The lanes also wait 0.2 to 0.5 cores for a vCPU |
+
+The RSS reached 15.5 to 17.2 GiB; the aim is 15.2.
+
+### Faults, and an even spread
+
+The same commit, one run each. Times count from the end of the warm-up.
+
+| Run | Result | Check |
+|---|---|---|
+| Frankfurt is killed at the peak, and starts 10 s later | 461,000/s for the next 70 s. The slowest answer took 2.2 s, and no outcome was unknown. Frankfurt had restored its state after 30 s, then needed a peer's checkpoint, and did not serve within 60 s | See the next row |
+| Then all five lose power, and start 5 s later without markers | They had rejoined 13 s after the start, and restored their states after 26 to 35 s. Commands executed again 45 s after the power loss. 299,949 outcomes were unknown | Clean, on 60,618,026 commands, two histories and five final states |
+| `--scenario rebuild` for 330 s; Sao Paulo is wiped and limited to 400 Mbit/s, and Virginia is killed for 10 s | Sao Paulo served after 554 s, **of which the last 235 had no load.** Virginia served 164 s after its start, when the peak ended. The peak executed about 390,000/s, and the other seconds had a p99 of 240 to 300 ms | Incomplete: no violation in 67,893,314 commands, but Sao Paulo had no final state |
+| `--even` | **292,000/s,** with 51% refused and a p99 of 3,559 ms, at a steal of at most 0.8. The executor took 2.0 to 2.5 µs per command, and its helpers 3.2 to 4.4 | Clean |
+
+The power loss dropped the unsynced writes of the log only: checkpoints and the feed were on a second file system, which kept everything. Sao Paulo was not killed during its transfer, and no baseline was run.
+In the even run, the load machine's host withheld 2 cores, and the generator was up to 1.4 s late.
+
+**The transfer wasted most of its link.** Sao Paulo received 33 to 43 MB/s throughout, but had only 3.3 GB of the checkpoint after 382 s. With no load at all, it gained 11 MB/s, and only in its last 25 s about 30.
+The cause was not found. Its host withheld 1.2 to 2.6 cores, and this limit drops or queues real packets, unlike the emulated one with which [the rebuild](full-size-runs.md) took 273 s. Count retransmissions and repair datagrams on such a link first.
+
+### What stands in the way
+
+- **The executor has no headroom at 600,000/s on these machines.** It is at a fifth of the estimated limit, with two to four cores idle. A third of the lanes' samples are prefetching loads, and a dependent miss costs over 300 ns.
+  Every delay then becomes a queue in admission. The consensus phases are within 13 ms of their limit, so faster turns or syncs would gain nothing.
+- **An even spread doubles the time per command,** presumably since no event stays in the cache.
+- **Steal varies more than the changes do.** Three runs of successive commits executed 580,000, 523,000 and 559,000/s, so the postponed images and the fourth lane show no gain here. Only dedicated machines can resolve that.
+- **The model checks 280,000 to 350,000 commands/s,** and takes two cores with its garbage. The generator's own p99 delay was 1.8 ms, so it is not the limit.
+
 ## Procedure
 
 1. Run `seatlog configure` with the five addresses, and set `catalog_seats = 500300000` and `startup_history = "on"`. Set the round trips between the regions, and `net.ipv4.tcp_congestion_control=cubic`.
-2. On each voter, run `init`, then `server` with `-Xmx20g`. A data directory needs 15 GB. Start readers now, a few seconds apart, so that they follow the import instead of downloading 4.5 GB each.
+2. On each voter, run `init`, then `server` with `-Xmx20g`. A data directory needs 15 GB, and its copy 10. Start readers now, a few seconds apart, so that they follow the import instead of downloading 4.5 GB each.
 3. On the load machine, with `-Xmx18g`: `seatlog bench --config cluster.toml --allow-inventory-changes --workload platform --events 250000 --load-only`. That takes five minutes.
 4. To repeat runs, **stop all five**, and then copy each data directory. Before a later run, stop all five, put the copies back and delete the position markers.
 5. After `seatlog status --wait 3m`, repeat step 3 with `--duration 120s --histories 1 --json` instead of `--load-only`. For readers, add `--read-rate 5000 --reader-addresses HOST,...`, and run `bin/load-readers`.
    The check ends about 80 s after the load, with up to 2 GB of temporary files.
+6. For the rebuild, use `--scenario rebuild` with a fault file that has only its header, and apply the faults on the machines. For a power loss, use `--histories 2`.
 
 Pitfalls:
 
 - Copies of running voters, even idle ones, are rolled back against each other, and four of five then rightly refuse to vote. So does a new cluster that meets a running voter with the same `cluster_id`.
 - Record the steal of every machine. It was under 0.1 cores in a probe, and 4.3 on the same machine half an hour later.
-- These hosts back memory at the first touch and take freed memory back. `-XX:+AlwaysPreTouch` adds 30 to 100 s to a start. The runs above used it on the voters, except for the restart in the first table.
+- These hosts back memory at the first touch and take freed memory back. `-XX:+AlwaysPreTouch` adds 30 to 100 s to a start. The voters had it, except in the first table's restart and from the second table on.
 - The first allocation sample of each thread in a flight recording carries all that the thread has ever allocated. That made the feed's index look like 58% of the allocation.
