@@ -214,6 +214,7 @@ public final class EnvelopeEncoder {
                 .writeValues(
                         heartbeat.load().commandRate(),
                         heartbeat.load().criticalMask(),
+ heartbeat.load().quorumRoundTripMicros(),
                         heartbeat.table().byteCount(),
                         heartbeat.table().maxBytes())
                 .writeFlag(heartbeat.table().isFull())

@@ -202,9 +202,10 @@ public sealed interface Message {
     /**
      * @param commandRate the commands per second that the sender has recently proposed
      * @param criticalMask the acceptors for whose replies the sender's commits wait
+     * @param quorumRoundTripMicros the round trip of the sender's nearest quorum
      */
-    record LoadReport(StageDelay delay, long commandRate, int criticalMask) {
-        public static final LoadReport IDLE = new LoadReport(StageDelay.NONE, 0, 0);
+    record LoadReport(StageDelay delay, long commandRate, int criticalMask, long quorumRoundTripMicros) {
+        public static final LoadReport IDLE = new LoadReport(StageDelay.NONE, 0, 0, 0);
     }
 
     /**

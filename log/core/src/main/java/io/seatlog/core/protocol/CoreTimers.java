@@ -40,7 +40,7 @@ final class CoreTimers {
 
     /** Where turns are as rare as batches, the next one is aligned with the next batch. */
     long getTurnIntervalMicros(double factor) {
-        long intervalMicros = Math.round(pacing.getIntervalMicros() * factor);
+        long intervalMicros = pacing.scaleIntervalMicros(factor);
         long batchDelayMicros = nextProposalAt - parts.clock.getMonotonicMicros();
         if (intervalMicros < Timeouts.MIN_BATCH_INTERVAL) {
             return intervalMicros;
@@ -57,7 +57,9 @@ final class CoreTimers {
         parts.inbox.handleDeferredEnvelopes();
         long now = parts.clock.getMonotonicMicros();
         boolean isLearner = parts.config.isLearner();
-        boolean isHeartbeatDue = now >= parts.heartbeats.getDueTime(parts.policy, proposedAt);
+        // A proposal announces the timestamps before it, as a heartbeat would.
+        boolean isProposalDue = now >= nextProposalAt && parts.submissions.hasQueuedCommands() && !Boolean.getBoolean("pacing.oldHeartbeat");
+        boolean isHeartbeatDue = now >= parts.heartbeats.getDueTime(parts.policy, isProposalDue ? now : proposedAt);
         if (isHeartbeatDue || now + pacing.getIntervalMicros() / 2 - checkedAt >= Timeouts.CHECK_INTERVAL) {
             checkedAt = now;
             if (isLearner) {
@@ -85,7 +87,7 @@ final class CoreTimers {
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
             cleanedAt = now;
-            pacing.updateEstimates();
+            pacing.updateEstimates(parts.load.createReport(0));
             parts.submissions.expireFlights(now, hasLongRoutes() ? now - Timeouts.LONG_ROUTE_DEADLINE : now);
             parts.learner.removeDecided();
             parts.comparison.runChecks();

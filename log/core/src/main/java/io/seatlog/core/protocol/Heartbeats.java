@@ -3,6 +3,7 @@ package io.seatlog.core.protocol;
 import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.BacklogReport;
 import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.LoadReport;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.admission.ClusterLoad;
@@ -100,6 +101,7 @@ final class Heartbeats {
         var decidedThrough = TimestampVector.create(config.getReplicaCount(), store::getDecidedThrough);
         TimestampVector incarnations = records.getIncarnations();
         boolean hasQuorum = detector.hasQuorum();
+        LoadReport loadReport = load.createReport(criticalMask);
         for (Peer peer : receivers) {
             long echoedMicros =
                     peer.heartbeat == null ? 0 : peer.heartbeat.clock().monotonicMicros();
@@ -110,7 +112,7 @@ final class Heartbeats {
                             announcement,
                             hasQuorum,
                             stuckMask,
-                            load.createReport(criticalMask),
+                            loadReport,
                             tableLimit.createReport(),
                             backlog,
                             store.getTruncatedThrough(),

@@ -49,7 +49,7 @@ public final class Warmup {
     private static final Duration ROUND_DURATION = Duration.ofSeconds(1);
 
     /** The warm-up ends with the first round under load in which the compiler works for less than this. */
-    private static final long IDLE_COMPILATION_MILLIS = 300;
+    private static final long IDLE_COMPILATION_MILLIS = 150;
 
     /** A round with this many commands counts as load: synthetic load is needless beside as much real load. */
     private static final long LOADED_COMMAND_COUNT = 10_000;

@@ -54,7 +54,7 @@ public final class ClusterLoad {
     }
 
     public LoadReport createReport(int criticalMask) {
-        return new LoadReport(ownDelay, ownRate, criticalMask);
+        return new LoadReport(ownDelay, ownRate, criticalMask, detector.getQuorumRoundTripMicros());
     }
 
     /** Returns by how much a quorum is later than it is in normal operation. */
