@@ -38,7 +38,7 @@ public final class AdmissionController {
     private final Submissions submissions;
     private final Proposer proposer;
     private final ClusterClock clock;
-    private final RateLimit limit;
+    private final AdmissionWindow limit;
     private final RetryWatcher retryWatcher;
     private final SubmissionSplitter splitter = new SubmissionSplitter();
     private final PacedQueue newCommands = new PacedQueue();
@@ -74,7 +74,7 @@ public final class AdmissionController {
         this.submissions = submissions;
         this.proposer = proposer;
         this.clock = clock;
-        limit = new RateLimit(config.admissionHeadroom());
+        limit = new AdmissionWindow(config.admissionStep() / 4.0);
         retryWatcher = new RetryWatcher(retries, clock, outbox, counters);
     }
 
@@ -181,20 +181,15 @@ public final class AdmissionController {
         submissions.setDeadlineMicros(deadlineMicros);
         submissions.setMaxProposedCommands(tableLimit.computeMaxProposedCommands());
         readiness.updateState();
-        limit.recordDelay(load.getQueueingMicros(), elapsedMicros, isShedding);
-        window.updateLimit(now, elapsedMicros, readiness.getExecutionLagMicros(), deadlineMicros);
+        limit.updateLimit(load.getQueueingMicros(), proposer.getCommitTimeoutMicros(), elapsedMicros, isShedding);
         instances.updateCount(clock.getClusterMicros() - readiness.getExecutionLagMicros());
-        storms.runChecks();
-        if (storms.isRecovering()) {
-            limit.restoreHeadroom();
-        }
 
         retries.expireEntries(now - Timeouts.MAX_RETRY_DELAY, this::refuseEntry);
         // A wait for the clock alone must not prolong the shedding that causes it.
         boolean areNewCommandsLimited =
                 newCommands.getCommandCount() > 0 && (newCommands.getTokenCount() <= 0 || !hasRoomForNewCommands());
         boolean areRetriesLimited =
-                retries.getCommandCount() > 0 && (retries.getTokenCount() <= 0 || !hasRoom() || storms.isRecovering());
+                retries.getCommandCount() > 0 && !hasRoom();
         limitedAt = areNewCommandsLimited || areRetriesLimited || getState() != State.SERVING ? now : limitedAt;
         long maxWaitMicros = Timeouts.MAX_QUEUE_DELAY - load.getQueueingMicros();
         isShedding = newCommands.expireEntries(now - maxWaitMicros, this::refuseEntry)
@@ -222,12 +217,8 @@ public final class AdmissionController {
     }
 
     private void addTokens(PacedQueue queue, long elapsedMicros) {
-        // A saturated link carries only one replica's share. Retries above that rate become Nop and are proposed again.
-        double recentRate = load.hasSaturatedLinks()
-                ? Math.max(queue.getAverageRate(), (double) load.getMeanRate())
-                : getRecentRate(queue);
         queue.addTokens(
-                limit.computeRate(recentRate),
+                limit.computePacingRate(getRecentRate(queue)),
                 elapsedMicros,
                 load.hasSaturatedLinks() ? SATURATED_BURST_MICROS : Timeouts.TARGET_QUEUE_DELAY);
     }
@@ -235,7 +226,7 @@ public final class AdmissionController {
     /** Each replica is entitled to an equal share for new commands, and to half of the cluster's rate for retries. */
     private double getRecentRate(PacedQueue queue) {
         return Math.max(queue.getAverageRate(), (double)
-                (queue.equals(retries) ? load.getTotalRate() / 2 : load.getMeanRate()));
+                (queue.equals(retries) && !load.hasSaturatedLinks() ? load.getTotalRate() / 2 : load.getMeanRate()));
     }
 
     /** Most old requests were only refused or held back, so they leave the queue to those that may have executed. */
@@ -255,7 +246,7 @@ public final class AdmissionController {
     }
 
     private long computeCredits(PacedQueue queue, long queueMicros) {
-        long capacity = (long) Math.ceil(limit.computeNominalRate(getRecentRate(queue)) * queueMicros / SECOND);
+        long capacity = (long) Math.ceil(limit.computeRate(getRecentRate(queue)) * queueMicros / SECOND);
         return Math.max(0, capacity - queue.getCommandCount());
     }
 
@@ -264,13 +255,14 @@ public final class AdmissionController {
     }
 
     private boolean hasRoom() {
-        return submissions.hasRoom() && submissions.getQueuedByteCount() < proposer.getAvailableBytes();
+        return submissions.getInFlightCommandCount() < 2 * limit.computeSize(getRecentRate(retries))
+ && submissions.hasRoom() && submissions.getQueuedByteCount() < proposer.getAvailableBytes();
     }
 
     /** Retries are exempt from the window, since no refusal can settle them. */
     private boolean hasRoomForNewCommands() {
         long queuedCount = submissions.getQueuedCommandCount();
-        return hasRoom() && window.hasRoom(queuedCount) && queuedCount < instances.countFreeCommands();
+        return hasRoom() && submissions.getInFlightCommandCount() < limit.computeSize(getRecentRate(newCommands)) && queuedCount < instances.countFreeCommands();
     }
 
     /**
@@ -287,8 +279,7 @@ public final class AdmissionController {
      * verification of the clock here, since a later wait would use up their deadline and their tokens.
      */
     private boolean hasRoomForRetries(Entry entry) {
-        return !storms.delaysRetry(entry.arrivalMicros())
-                && hasRoom()
+        return hasRoom()
                 && !submissions.needsClockVerification(entry.commands(), entry.arrivalMicros());
     }
 

@@ -171,6 +171,10 @@ public final class Proposer {
         window.continueFrom(previous.window);
     }
 
+    public long getCommitTimeoutMicros() {
+        return detector.getCommitTimeout();
+    }
+
     public void updateWindow() {
         long now = clock.getMonotonicMicros();
         long oldestAgeMicros = rounds.isEmpty() ? 0 : now - rounds.firstEntry().getValue().proposedAt;
