@@ -183,13 +183,17 @@ public final class AdmissionController {
         readiness.updateState();
         limit.updateLimit(load.getQueueingMicros(), proposer.getCommitTimeoutMicros(), elapsedMicros, isShedding);
         instances.updateCount(clock.getClusterMicros() - readiness.getExecutionLagMicros());
+        storms.runChecks();
+        if (storms.isRecovering()) {
+            limit.restoreStep();
+        }
 
         retries.expireEntries(now - Timeouts.MAX_RETRY_DELAY, this::refuseEntry);
         // A wait for the clock alone must not prolong the shedding that causes it.
         boolean areNewCommandsLimited =
                 newCommands.getCommandCount() > 0 && (newCommands.getTokenCount() <= 0 || !hasRoomForNewCommands());
         boolean areRetriesLimited =
-                retries.getCommandCount() > 0 && !hasRoom();
+                retries.getCommandCount() > 0 && (!hasRoom() || storms.isRecovering());
         limitedAt = areNewCommandsLimited || areRetriesLimited || getState() != State.SERVING ? now : limitedAt;
         long maxWaitMicros = Timeouts.MAX_QUEUE_DELAY - load.getQueueingMicros();
         isShedding = newCommands.expireEntries(now - maxWaitMicros, this::refuseEntry)
@@ -279,7 +283,8 @@ public final class AdmissionController {
      * verification of the clock here, since a later wait would use up their deadline and their tokens.
      */
     private boolean hasRoomForRetries(Entry entry) {
-        return hasRoom()
+        return !storms.delaysRetry(entry.arrivalMicros())
+                && hasRoom()
                 && !submissions.needsClockVerification(entry.commands(), entry.arrivalMicros());
     }
 

@@ -8,8 +8,8 @@ final class AdmissionWindow {
     private static final double GAIN_RANGE_MICROS = 100_000;
     private static final int STEP_RANGE = 1024;
 
-    private static final double LATENCY_SHARE = Double.parseDouble(System.getProperty("window.latencyShare", "0.5"));
-    private static final double PACING_GAIN = Double.parseDouble(System.getProperty("window.pacingGain", "1.25"));
+    private static final double LATENCY_SHARE = Double.parseDouble(System.getProperty("window.latencyShare", "0.7"));
+    private static final double PACING_GAIN = Double.parseDouble(System.getProperty("window.pacingGain", "1.0"));
 
     private final double maxStep;
     private double step;
@@ -30,6 +30,10 @@ final class AdmissionWindow {
                 step * StrictMath.pow(2, elapsedMicros / doublingMicros * marginMicros / Timeouts.TARGET_QUEUE_DELAY),
                 maxStep / STEP_RANGE,
                 maxStep);
+    }
+
+    void restoreStep() {
+        step = maxStep;
     }
 
     double computeSize(double recentRate) {
