@@ -132,7 +132,7 @@ final class CatalogWarmup implements StreamObserver<CatalogResponseBatch> {
         };
     }
 
-    private long getNewestEvent() {
+    long getNewestEvent() {
         return idBase + 2 * OPEN_EVENT_COUNT + cartCount / CARTS_PER_EVENT;
     }
 

@@ -36,6 +36,7 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
 
     final ManagedChannel channel;
     private final StreamObserver<CommandBatch> stream;
+    private final HistoryWarmup history;
     private final int seatCount;
     private final SplittableRandom random = new SplittableRandom();
     private final AtomicLong answeredCount = new AtomicLong();
@@ -62,6 +63,7 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
         channel = builder.build();
         singleCommands = new SingleCommandWarmup(channel, config, replica);
         catalog = new CatalogWarmup(channel);
+        history = new HistoryWarmup(channel);
         stream = SeatLogGrpc.newStub(channel).submitStream(this);
     }
 
@@ -84,6 +86,7 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
         sendBatch(batch);
         singleCommands.sendCommands();
         catalog.sendCommands();
+        history.sendQueries(catalog.getNewestEvent() - 1);
         if (random.nextInt(STEPS_PER_HEDGE) == 0) {
             // The first attempts of the older batch have mostly executed, and those of the new one have not.
             fallback.sendBatch((random.nextBoolean() ? batch : olderBatch).setMayHaveExecuted(random.nextBoolean()));
