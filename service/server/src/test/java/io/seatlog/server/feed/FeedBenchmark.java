@@ -1,5 +1,6 @@
 package io.seatlog.server.feed;
 
+import com.google.common.collect.EvictingQueue;
 import com.sun.management.ThreadMXBean;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFilter;
@@ -27,6 +28,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
@@ -49,6 +51,9 @@ public final class FeedBenchmark {
     private static final int RELEASE_DELAY_BATCHES = 50;
     private static final long BATCH_MICROS = 1_200;
     private static final long TTL_MILLIS = 600_000;
+    private static final int SATURATING_BATCH_COUNT = 60_000;
+
+    private record Instance(Batch commands, Results results) {}
 
     private final boolean hasInversions = Boolean.getBoolean("inversions");
     private final boolean hasCarts;
@@ -58,6 +63,7 @@ public final class FeedBenchmark {
     private final BatchBuilder batch = new BatchBuilder();
     private final ByteWriter payload = new ByteWriter(64);
     private final CatalogKeys keys = new CatalogKeys();
+    private final Queue<Instance> lastInstances = EvictingQueue.create(2_000);
     private final long startMicros = System.currentTimeMillis() * 1000;
     private long nowMicros = startMicros;
 
@@ -89,6 +95,7 @@ public final class FeedBenchmark {
         }
         benchmark.queryOwnership();
         benchmark.queryHistories();
+        benchmark.saturateFeed();
         benchmark.feed.close();
     }
 
@@ -117,21 +124,50 @@ public final class FeedBenchmark {
         for (long index = firstBatchIndex; index < endBatchIndex; index++) {
             addCommands(index, true);
             addCommands(index - RELEASE_DELAY_BATCHES, false);
-            nowMicros += BATCH_MICROS;
-            long timestampMicros = nowMicros + (index % 5 == 0 ? 25 * BATCH_MICROS + 1 : 0);
+            long timestampMicros = advanceTime(index);
             Batch commands = batch.build();
             Results results = applier.applyBatch(commands, timestampMicros, null);
-            if (timestampMicros > nowMicros && !hasInversions) {
-                feed.onExecutedEarly(0, timestampMicros, commands, results);
-            } else {
-                feed.onExecuted(0, timestampMicros, commands, results);
-            }
-            feed.onWatermarkAdvanced(nowMicros);
+            var instance = new Instance(commands, results);
+            lastInstances.add(instance);
+            addInstance(timestampMicros, instance);
             applier.expireResults(nowMicros);
-            while (feed.isRefusing()) {
-                Thread.sleep(10);
+        }
+        waitUntilDurable();
+    }
+
+    private long advanceTime(long batchIndex) {
+        nowMicros += BATCH_MICROS;
+        return nowMicros + (batchIndex % 5 == 0 ? 25 * BATCH_MICROS + 1 : 0);
+    }
+
+    private void addInstance(long timestampMicros, Instance instance) throws InterruptedException {
+        if (timestampMicros > nowMicros && !hasInversions) {
+            feed.onExecutedEarly(0, timestampMicros, instance.commands(), instance.results());
+        } else {
+            feed.onExecuted(0, timestampMicros, instance.commands(), instance.results());
+        }
+        feed.onWatermarkAdvanced(nowMicros);
+        while (feed.isRefusing()) {
+            Thread.sleep(10);
+        }
+    }
+
+    /** Repeats the last instances without executing them, so that only the feed limits the rate. */
+    private void saturateFeed() throws InterruptedException {
+        long startNanos = System.nanoTime();
+        long batchCount = 0;
+        while (batchCount < SATURATING_BATCH_COUNT) {
+            for (Instance instance : lastInstances) {
+                addInstance(advanceTime(batchCount++), instance);
             }
         }
+        waitUntilDurable();
+        System.out.printf(
+                "saturated: %,.0f durable commands per second%n",
+                2e9 * HOLDS_PER_BATCH * batchCount / (System.nanoTime() - startNanos));
+    }
+
+    private void waitUntilDurable() throws InterruptedException {
         while (feed.getDurableMicros() < nowMicros) {
             Thread.sleep(10);
         }
