@@ -26,6 +26,12 @@ public final class CartChangeReader {
     private long[] itemFields = new long[4 * FIELDS_PER_ITEM];
     private int itemCount;
     private int freedItemCount;
+    private long requestedVersion;
+    private long ttlMs;
+    private long notAfterMs;
+    private long scannedEvent;
+    private String channel = "";
+    private int requestedItemCount;
 
     /** Returns false for any other command, also one on numbered seats; the getters are then undefined. */
     public boolean decodeChange(ByteReader payload, ByteReader result) {
@@ -57,21 +63,30 @@ public final class CartChangeReader {
         for (int index = 0; index < namedEventCount; index++) {
             namedEvents[index] = payload.readVarint();
         }
-        newOwner = 0;
-        if (getOperation() == CatalogOperation.TRANSFER) {
-            var _ = payload.readVarint();
-            newOwner = payload.readVarint();
-        }
+        requestedVersion = getOperation() == CatalogOperation.HOLD ? 0 : payload.readVarint();
+        newOwner = getOperation() == CatalogOperation.TRANSFER ? payload.readVarint() : 0;
     }
 
-    private int decodeItems(ByteReader result, int firstIndex) {
-        int count = result.readCount();
+    /** Decodes the fields of the request that its effect does not show, from where {@link #decodeChange} has left {@code payload}. */
+    public void decodeOptions(ByteReader payload) {
+        CatalogOperation operation = getOperation();
+        boolean isHold = operation == CatalogOperation.HOLD;
+        boolean hasItems = isHold || operation == CatalogOperation.EXCHANGE;
+        ttlMs = isHold || operation == CatalogOperation.EXTEND ? payload.readVarint() : 0;
+        channel = hasItems ? CommandCodec.readChannel(payload) : "";
+        notAfterMs = isHold ? payload.readVarint() : 0;
+        requestedItemCount = hasItems ? decodeItems(payload, itemCount + freedItemCount) : 0;
+        scannedEvent = operation == CatalogOperation.SCAN ? payload.readVarint() : 0;
+    }
+
+    private int decodeItems(ByteReader input, int firstIndex) {
+        int count = input.readCount();
         int end = FIELDS_PER_ITEM * (firstIndex + count);
         if (itemFields.length < end) {
             itemFields = Arrays.copyOf(itemFields, 2 * end);
         }
         for (int index = FIELDS_PER_ITEM * firstIndex; index < end; index++) {
-            itemFields[index] = result.readVarint();
+            itemFields[index] = input.readVarint();
         }
         return count;
     }
@@ -119,6 +134,41 @@ public final class CartChangeReader {
                 events.accept(getItemEvent(index));
             }
         }
+    }
+
+    /** Returns the size of the request's {@code events}. */
+    public int getNamedEventCount() {
+        return namedEventCount;
+    }
+
+    public long getNamedEvent(int index) {
+        return namedEvents[index];
+    }
+
+    public long getRequestedVersion() {
+        return requestedVersion;
+    }
+
+    /** Requires {@link #decodeOptions}, like the next four getters. */
+    public long getTtlMs() {
+        return ttlMs;
+    }
+
+    public long getNotAfterMs() {
+        return notAfterMs;
+    }
+
+    public long getScannedEvent() {
+        return scannedEvent;
+    }
+
+    public String getChannel() {
+        return channel;
+    }
+
+    /** The indexes of the requested items follow those of the freed items. */
+    public int getRequestedItemCount() {
+        return requestedItemCount;
     }
 
     public int getItemCount() {

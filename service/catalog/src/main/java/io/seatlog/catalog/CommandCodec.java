@@ -222,7 +222,7 @@ public final class CommandCodec {
         return new SoldCart(input.readVarint(), input.readVarint(), readItems(input));
     }
 
-    private static String readChannel(ByteReader input) {
+    static String readChannel(ByteReader input) {
         int length = input.readByte();
         return length == 0 ? "" : new String(input.readBytes(length), StandardCharsets.US_ASCII);
     }

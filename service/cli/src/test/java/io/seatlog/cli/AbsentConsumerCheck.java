@@ -107,6 +107,7 @@ public final class AbsentConsumerCheck {
         Arrays.stream(Outcome.values())
                 .forEach(outcome -> System.out.printf("%s %,d; ", outcome, counts[outcome.ordinal()]));
         System.out.println();
+        printExecutedShares();
         checkState(counts[Outcome.SUCCESSFUL.ordinal()] > outcomes.length / 10, "too few commands have succeeded");
 
         cluster.awaitWarmup();
@@ -129,6 +130,20 @@ public final class AbsentConsumerCheck {
                     (double) files.mapToLong(file -> file.toFile().length()).sum() / indexes.cardinality());
         }
         measureHistories(name, endMicros);
+    }
+
+    /** Shows whether the cluster took the whole load between the faults. */
+    private void printExecutedShares() {
+        System.out.print("percent of the commands with an executed result, per 10 s:");
+        for (int start = 0; start < outcomes.length; start += 10 * rate) {
+            int end = Math.min(outcomes.length, start + 10 * rate);
+            long executedCount = IntStream.range(start, end)
+                    .filter(index -> outcomes[index] == Outcome.SUCCESSFUL.ordinal()
+                            || outcomes[index] == Outcome.FAILED.ordinal())
+                    .count();
+            System.out.printf(" %d", 100 * executedCount / (end - start));
+        }
+        System.out.println();
     }
 
     private ClientOptions createOptions(List<String> replicaNames) {

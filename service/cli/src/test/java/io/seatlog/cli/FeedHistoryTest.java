@@ -216,7 +216,7 @@ class FeedHistoryTest {
                     .matches(notice -> notice.path("cartId").asLong() == 9
                             && notice.at("/items/0/count").asInt() == 2);
             try (var feed = new FeedSubscription(
-                    cluster.createClientOptions(), FeedQuery.startAtOldest().withCartColumns())) {
+                    cluster.createClientOptions(), FeedQuery.startAtOldest())) {
                 List<CartChange> changes = new ArrayList<>();
                 while (changes.size() < 3) {
                     changes.addAll(feed.pollChanges(TIMEOUT).orElseThrow().listCartChanges());

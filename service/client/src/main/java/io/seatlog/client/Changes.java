@@ -1,5 +1,6 @@
 package io.seatlog.client;
 
+import io.seatlog.api.CartColumnReader;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.api.ChangeBatch;
 import java.nio.ByteBuffer;
@@ -38,11 +39,11 @@ public record Changes(List<ChangeBatch> batches, String cursor) {
     /** Returns the commands on events and carts. Those that share an event, a cart or an owner are in execution order. */
     public List<CatalogChange> listCatalogChanges() {
         return batches.stream()
-                .flatMap(batch -> batch.getCatalogChangesList().stream())
+                .flatMap(batch -> CartColumnReader.listCatalogChanges(batch).stream())
                 .toList();
     }
 
-    /** Returns the successful commands on one cart, in execution order. Requires {@link FeedQuery#withCartColumns}. */
+    /** Returns the effects of the successful commands on one cart, several times faster than {@link #listCatalogChanges}. */
     public List<CartChange> listCartChanges() {
         List<CartChange> changes = new ArrayList<>();
         batches.forEach(batch -> CartChange.decodeColumns(batch.getCartChanges(), changes));

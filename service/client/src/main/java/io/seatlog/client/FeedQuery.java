@@ -67,11 +67,6 @@ public final class FeedQuery {
         return new FeedQuery(request.toBuilder().setExpiriesMaxTtlMs(maxTtl.toMillis()));
     }
 
-    /** Moves the successful commands on one cart to {@link Changes#listCartChanges}, which is several times faster. */
-    public FeedQuery withCartColumns() {
-        return new FeedQuery(request.toBuilder().setCartColumns(true));
-    }
-
     public FeedQuery withFilter(ChangeFilter filter) {
         return new FeedQuery(request.toBuilder().setFilter(filter));
     }

@@ -2,30 +2,76 @@ package io.seatlog.client;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
-/** Reads a replica's successful changes from the oldest to the present, three times. Argument: its gRPC port on the loopback address. */
+/**
+ * Reads a replica's successful changes up to the present, three times for each form in which a consumer can use them.
+ * Argument: its gRPC port on the loopback address. The time starts after the last import, of which one change has thousands of carts.
+ */
 public final class CatchUpBenchmark {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-    private CatchUpBenchmark() {}
+    private final ClientOptions options;
+    private final long endMicros = System.currentTimeMillis() * 1000;
+
+    private CatchUpBenchmark(ClientOptions options) {
+        this.options = options;
+    }
 
     public static void main(String[] arguments) throws Exception {
-        long endMicros = System.currentTimeMillis() * 1000;
-        var options = new ClientOptions(List.of(new Endpoint("127.0.0.1", Integer.parseInt(arguments[0]))));
-        FeedQuery query = FeedQuery.startAtOldest().withoutFailedCommands().withCartColumns();
+        var benchmark = new CatchUpBenchmark(
+                new ClientOptions(List.of(new Endpoint("127.0.0.1", Integer.parseInt(arguments[0])))));
+        String cursor = benchmark.readImports();
         for (int pass = 0; pass < 3; pass++) {
-            try (var feed = new FeedSubscription(options, query)) {
-                Changes changes = feed.pollChanges(TIMEOUT).orElseThrow();
-                long startNanos = System.nanoTime();
-                long changeCount = 0;
-                while (changes.batches().get(changes.batches().size() - 1).getCursorMicros() < endMicros) {
-                    changes = feed.pollChanges(TIMEOUT).orElseThrow();
-                    changeCount += changes.getCommandCount();
+            benchmark.readChanges(cursor, "columns", Changes::getCommandCount);
+            benchmark.readChanges(
+                    cursor, "objects", changes -> changes.listChanges().size() + changes.listCartChanges().size());
+            benchmark.readChanges(
+                    cursor, "messages", changes -> changes.listChanges().size() + changes.listCatalogChanges().size());
+        }
+    }
+
+    private boolean isAtEnd(Changes changes) {
+        return changes.batches().get(changes.batches().size() - 1).getCursorMicros() >= endMicros;
+    }
+
+    /** Returns a cursor after the last import, or the oldest one. */
+    private String readImports() throws Exception {
+        try (var feed = new FeedSubscription(options, FeedQuery.startAtOldest().withoutFailedCommands())) {
+            Changes changes = feed.pollChanges(TIMEOUT).orElseThrow();
+            String cursor = changes.cursor();
+            long startNanos = System.nanoTime();
+            long endNanos = startNanos;
+            long totalCartCount = 0;
+            while (!isAtEnd(changes)) {
+                changes = feed.pollChanges(TIMEOUT).orElseThrow();
+                int cartCount = changes.batches().stream()
+                        .flatMap(batch -> batch.getCatalogChangesList().stream())
+                        .mapToInt(change -> change.getResponse().getCartStatusesCount())
+                        .sum();
+                if (cartCount > 0) {
+                    totalCartCount += cartCount;
+                    cursor = changes.cursor();
+                    endNanos = System.nanoTime();
                 }
-                System.out.printf(
-                        "%,d changes at %,.0f per second%n",
-                        changeCount, changeCount * 1e9 / (System.nanoTime() - startNanos));
             }
+            System.out.printf("%,d imported carts in %.1f s%n", totalCartCount, (endNanos - startNanos) / 1e9);
+            return cursor;
+        }
+    }
+
+    private void readChanges(String cursor, String form, ToIntFunction<Changes> countChanges) throws Exception {
+        try (var feed = new FeedSubscription(options, FeedQuery.startAfter(cursor).withoutFailedCommands())) {
+            long startNanos = System.nanoTime();
+            long changeCount = 0;
+            Changes changes;
+            do {
+                changes = feed.pollChanges(TIMEOUT).orElseThrow();
+                changeCount += countChanges.applyAsInt(changes);
+            } while (!isAtEnd(changes));
+            System.out.printf(
+                    "%,d changes as %s at %,.0f per second%n",
+                    changeCount, form, changeCount * 1e9 / (System.nanoTime() - startNanos));
         }
     }
 }

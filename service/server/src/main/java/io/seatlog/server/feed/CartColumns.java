@@ -6,13 +6,14 @@ import io.seatlog.api.CartInfo;
 import io.seatlog.catalog.CartChangeReader;
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogOperation;
+import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.feed.Change;
 import java.util.Arrays;
 
 /** Builds one {@link CartChangeColumns}. */
 final class CartColumns {
-    private static final int BYTES_PER_CHANGE = 56;
+    private static final int BYTES_PER_CHANGE = 80;
     private static final int BYTES_PER_ITEM = 8;
     private static final int[] STATE_NUMBERS = Arrays.stream(CartState.values())
             .mapToInt(state -> CartInfo.State.valueOf(state.name()).getNumber())
@@ -21,12 +22,15 @@ final class CartColumns {
     private final CartChangeColumns.Builder columns = CartChangeColumns.newBuilder();
     private final ByteWriter requestIds = new ByteWriter(256);
     private final CartChangeReader cart = new CartChangeReader();
+    private int channelBytes;
 
     /** Returns false, and adds nothing, unless {@code change} is a successful command on one cart. */
     boolean addChange(Change change) {
-        if (!cart.decodeChange(change.readPayload(), change.readResult())) {
+        ByteReader payload = change.readPayload();
+        if (!cart.decodeChange(payload, change.readResult())) {
             return false;
         }
+        cart.decodeOptions(payload);
         requestIds.writeLong(change.getRequestIdHigh());
         requestIds.writeLong(change.getRequestIdLow());
         columns.addOperationsValue(cart.getOperation().ordinal()
@@ -39,11 +43,12 @@ final class CartColumns {
                 .addVersions(cart.getVersion())
                 .addExpiriesMs(cart.getExpiresAtMs())
                 .addItemCounts(cart.getItemCount())
-                .addFreedItemCounts(cart.getFreedItemCount());
-        if (cart.getNewOwner() != 0) {
-            columns.addNewOwners(cart.getNewOwner());
-        }
-        for (int index = 0; index < cart.getItemCount() + cart.getFreedItemCount(); index++) {
+                .addFreedItemCounts(cart.getFreedItemCount())
+                .addRequestedItemCounts(cart.getRequestedItemCount())
+                .addTimestampsMicros(change.getTimestampMicros());
+        addOptions();
+        int itemCount = cart.getItemCount() + cart.getFreedItemCount() + cart.getRequestedItemCount();
+        for (int index = 0; index < itemCount; index++) {
             columns.addItemEvents(cart.getItemEvent(index))
                     .addItemSections(cart.getItemSection(index))
                     .addItemFirstSeats(cart.getItemFirstSeat(index))
@@ -52,12 +57,31 @@ final class CartColumns {
         return true;
     }
 
+    private void addOptions() {
+        CatalogOperation operation = cart.getOperation();
+        if (operation != CatalogOperation.HOLD) {
+            columns.addRequestedVersions(cart.getRequestedVersion()).addEventCounts(cart.getNamedEventCount());
+            for (int index = 0; index < cart.getNamedEventCount(); index++) {
+                columns.addEvents(cart.getNamedEvent(index));
+            }
+        }
+        switch (operation) {
+            case HOLD -> columns.addTtlsMs(cart.getTtlMs()).addNotAfterTimesMs(cart.getNotAfterMs()).addChannels(cart.getChannel());
+            case EXTEND -> columns.addTtlsMs(cart.getTtlMs());
+            case TRANSFER -> columns.addNewOwners(cart.getNewOwner());
+            case EXCHANGE -> columns.addChannels(cart.getChannel());
+            case SCAN -> columns.addScannedEvents(cart.getScannedEvent());
+            default -> {}
+        }
+        channelBytes += cart.getChannel().length();
+    }
+
     int getChangeCount() {
         return columns.getCartIdsCount();
     }
 
     int estimateBytes() {
-        return BYTES_PER_CHANGE * getChangeCount() + BYTES_PER_ITEM * columns.getItemEventsCount();
+        return BYTES_PER_CHANGE * getChangeCount() + BYTES_PER_ITEM * (columns.getItemEventsCount() + columns.getEventsCount()) + channelBytes;
     }
 
     CartChangeColumns buildColumns() {

@@ -24,12 +24,7 @@ final class ChangeColumns {
     private final SeatPayload payload = new SeatPayload();
     private final ResultDecoder result = new ResultDecoder();
     private final CartColumns carts = new CartColumns();
-    private final boolean hasCartColumns;
     private int messageBytes;
-
-    ChangeColumns(boolean hasCartColumns) {
-        this.hasCartColumns = hasCartColumns;
-    }
 
     /** Includes the notices. */
     static int countChanges(ChangeBatchOrBuilder batch) {
@@ -59,7 +54,7 @@ final class ChangeColumns {
     }
 
     void addChange(Change change) {
-        if (hasCartColumns && carts.addChange(change)) {
+        if (carts.addChange(change)) {
             return;
         }
         if (CommandCodec.isCatalogCommand(change)) {

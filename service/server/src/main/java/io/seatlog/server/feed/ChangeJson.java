@@ -2,6 +2,7 @@ package io.seatlog.server.feed;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.seatlog.api.CartColumnReader;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.api.CatalogRequest;
 import io.seatlog.api.ChangeBatch;
@@ -36,7 +37,7 @@ public final class ChangeJson {
             json.writeEndObject();
             afterChange.run();
         }
-        for (CatalogChange change : batch.getCatalogChangesList()) {
+        for (CatalogChange change : CartColumnReader.listCatalogChanges(batch)) {
             writeCatalogChange(json, change);
             afterChange.run();
         }

@@ -36,7 +36,6 @@ final class FeedReader {
     private final ChangeSelection selection;
     private final ForwardScan scan;
     private final FailedCommands failedCommands;
-    private final boolean hasCartColumns;
     private final ExpiryTrackers trackers;
     /** 0 without notices. */
     private final long maxTtlMillis;
@@ -71,7 +70,6 @@ final class FeedReader {
         if (failedCommands == FailedCommands.UNRECOGNIZED) {
             throw new InvalidInputException("failed_commands", request.getFailedCommandsValue(), "0 to 2");
         }
-        hasCartColumns = request.getCartColumns();
         this.trackers = trackers;
         maxTtlMillis = request.getExpiriesMaxTtlMs();
         if (maxTtlMillis < 0 || maxTtlMillis > CatalogLimits.MAX_TTL_MS) {
@@ -98,7 +96,7 @@ final class FeedReader {
      * @throws StatusException with the code OUT_OF_RANGE if the cursor has expired, or UNAVAILABLE at a gap
      */
     ChangeBatch.@Nullable Builder pollBatch(int maxCommandCount) throws StatusException {
-        var batch = new ChangeColumns(hasCartColumns);
+        var batch = new ChangeColumns();
         int blockCount = 0;
         if (!copyNotices(batch)) {
             return batch.finishColumns();

@@ -1,6 +1,8 @@
 package io.seatlog.server.feed;
 
+import com.sun.management.ThreadMXBean;
 import io.seatlog.api.ChangeBatch;
+import io.seatlog.api.ChangeFilter;
 import io.seatlog.api.GetOwnershipRequest;
 import io.seatlog.api.WatchRequest;
 import io.seatlog.applier.CommandApplier;
@@ -29,11 +31,12 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 
 /**
  * Writes a history through a real inventory and feed, and reports its size, the feed's CPU time, the speed of one reader
- * and the latency of ownership queries. Arguments: an empty directory, {@code seats} or {@code carts}, and the command count.
+ * and the latency of queries for a seat's owner and history. Arguments: an empty directory, {@code seats} or {@code carts}, and the command count.
  *
  * <p>Timestamps advance as at 400,000 commands/s, and every fifth instance executes early; with {@code -Dinversions=true}, as if without lookahead. Each hold is released, or each
  * tenth cart purchased, 50 instances later. Owners and cart IDs are random below 2^32 and 2^40.
@@ -70,27 +73,35 @@ public final class FeedBenchmark {
         long batchCount = Long.parseLong(arguments[2]) / (2 * HOLDS_PER_BATCH);
         // The first half warms up the compiler.
         benchmark.writeHistory(0, batchCount / 2);
-        Map<String, Long> startNanos = measureFeedThreads();
+        Map<String, Usage> startUsages = measureFeedThreads();
         benchmark.writeHistory(batchCount / 2, batchCount);
         measureFeedThreads()
-                .forEach((name, nanos) -> System.out.printf(
-                        "%s: %d ns of CPU per command%n",
-                        name, (nanos - startNanos.get(name)) / (batchCount * HOLDS_PER_BATCH)));
+                .forEach((name, usage) -> System.out.printf(
+                        "%s: %d ns of CPU and %d allocated bytes per command%n",
+                        name,
+                        (usage.cpuNanos() - startUsages.get(name).cpuNanos()) / (batchCount * HOLDS_PER_BATCH),
+                        (usage.allocatedBytes() - startUsages.get(name).allocatedBytes()) / (batchCount * HOLDS_PER_BATCH)));
         for (int pass = 0; pass < 2; pass++) {
             var read = new FutureTask<>(benchmark::readHistory);
             Thread.ofPlatform().name("consumer").start(read);
             System.out.println(read.get());
         }
         benchmark.queryOwnership();
+        benchmark.queryHistories();
         benchmark.feed.close();
     }
 
-    private static Map<String, Long> measureFeedThreads() {
+    private record Usage(long cpuNanos, long allocatedBytes) {}
+
+    private static Map<String, Usage> measureFeedThreads() {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         return Thread.getAllStackTraces().keySet().stream()
                 .filter(thread -> thread.getName().startsWith("feed-"))
                 .collect(Collectors.toMap(
                         Thread::getName,
-                        thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId())));
+                        thread -> new Usage(
+                                threads.getThreadCpuTime(thread.threadId()),
+                                threads.getThreadAllocatedBytes(thread.threadId()))));
     }
 
     private void createEvents() {
@@ -165,14 +176,15 @@ public final class FeedBenchmark {
                 payload);
     }
 
+    private FeedReader openReader(ChangeFilter.Builder filter) throws Exception {
+        var request = WatchRequest.newBuilder()
+                .setFilter(filter)
+                .setFailedCommands(WatchRequest.FailedCommands.FAILED_COMMANDS_NONE);
+        return new FeedReader(feed, new ExpiryTrackers(feed), new CursorCodec(CLUSTER_ID), request.build(), 0);
+    }
+
     private String readHistory() throws Exception {
-        var request = WatchRequest.newBuilder().setFailedCommands(WatchRequest.FailedCommands.FAILED_COMMANDS_NONE);
-        var reader = new FeedReader(
-                feed,
-                new ExpiryTrackers(feed),
-                new CursorCodec(CLUSTER_ID),
-                request.setCartColumns(true).build(),
-                0);
+        FeedReader reader = openReader(ChangeFilter.newBuilder());
         long startNanos = System.nanoTime();
         long changeCount = 0;
         long parseNanos = 0;
@@ -192,7 +204,7 @@ public final class FeedBenchmark {
 
     /** Seat 0 never changes, so its query searches every segment. Event 1 has half of the carts. */
     private void queryOwnership() throws Exception {
-        double[] latenciesMillis = new double[200];
+        double[] latenciesMillis = new double[1000];
         for (int index = 0; index < latenciesMillis.length; index++) {
             var request = GetOwnershipRequest.newBuilder();
             if (hasCarts) {
@@ -209,10 +221,40 @@ public final class FeedBenchmark {
             new OwnershipFinder(request.build(), SEAT_COUNT).findOwnership(feed);
             latenciesMillis[index] = (System.nanoTime() - startNanos) / 1e6;
         }
-        double firstMillis = latenciesMillis[0];
-        Arrays.sort(latenciesMillis, 1, latenciesMillis.length);
+        printLatencies("ownership", latenciesMillis);
+    }
+
+    /** Reads all changes of random seats. Those with more than 100 changes are reported apart. */
+    private void queryHistories() throws Exception {
+        var latenciesMillis = DoubleStream.builder();
+        var hotMicrosPerChange = DoubleStream.builder();
+        for (int index = 0; index < 1000; index++) {
+            var filter = ChangeFilter.newBuilder().addSeats(random.nextInt(hasCarts ? 400 : SEAT_COUNT));
+            if (hasCarts) {
+                filter.addEvents(index % 2 == 0 ? 1 : random.nextInt(1, EVENT_COUNT)).setSection(0);
+            }
+            long startNanos = System.nanoTime();
+            FeedReader reader = openReader(filter);
+            long changeCount = 0;
+            for (var next = reader.pollBatch(Integer.MAX_VALUE); next != null; next = reader.pollBatch(Integer.MAX_VALUE)) {
+                changeCount += ChangeColumns.countChanges(next);
+            }
+            long nanos = System.nanoTime() - startNanos;
+            if (changeCount <= 100) {
+                latenciesMillis.add(nanos / 1e6);
+            } else {
+                hotMicrosPerChange.add(nanos / 1e3 / changeCount);
+            }
+        }
+        printLatencies("history", latenciesMillis.build().toArray());
+        System.out.println("µs per change of longer histories: " + hotMicrosPerChange.build().summaryStatistics());
+    }
+
+    private static void printLatencies(String description, double[] latenciesMillis) {
+        int count = latenciesMillis.length;
+        Arrays.sort(latenciesMillis, 1, count);
         System.out.printf(
-                "ownership: first %.1f ms, then median %.1f ms and maximum %.1f ms%n",
-                firstMillis, latenciesMillis[latenciesMillis.length / 2], latenciesMillis[latenciesMillis.length - 1]);
+                "%s of %d seats: first %.1f ms, then median %.1f ms and maximum %.1f ms%n",
+                description, count, latenciesMillis[0], latenciesMillis[count / 2], latenciesMillis[count - 1]);
     }
 }

@@ -4,6 +4,7 @@ import static io.seatlog.server.feed.FeedFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.api.CartChangeColumns;
+import io.seatlog.api.CartColumnReader;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.api.ChangeFilter;
 import io.seatlog.api.ExpiryNotice;
@@ -25,6 +26,8 @@ import io.seatlog.model.RandomCommands;
 import io.seatlog.seats.SeatOperation;
 import io.seatlog.seats.SeatState;
 import io.seatlog.seats.StoredSeat;
+import io.seatlog.feed.BlockReader;
+import io.seatlog.feed.ChangeBlock;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -254,61 +257,31 @@ class RandomHistoryTest {
     }
 
     @Test
-    void cartColumnsHaveTheResultsAndTheOrderOfTheMessages() throws Exception {
-        var request = WatchRequest.newBuilder().setFailedCommands(WatchRequest.FailedCommands.FAILED_COMMANDS_NONE);
-        Deque<CatalogChange> expectedChanges = new ArrayDeque<>();
-        FeedFixture.readBatches(replica.openReader(request, 0), 100)
-                .forEach(batch -> expectedChanges.addAll(batch.getCatalogChangesList()));
-        Set<CartChangeColumns.Operation> operations = new HashSet<>();
-        for (var batch : FeedFixture.readBatches(replica.openReader(request.setCartColumns(true), 0), 100)) {
-            CartChangeColumns columns = batch.getCartChanges();
-            Deque<CatalogChange> messages = new ArrayDeque<>(batch.getCatalogChangesList());
-            Iterator<Long> newOwners = columns.getNewOwnersList().iterator();
-            var requestIds = columns.getRequestIds().asReadOnlyByteBuffer();
-            int itemIndex = 0;
-            for (int index = 0; index < columns.getCartIdsCount() || !messages.isEmpty(); ) {
-                CatalogChange expected = expectedChanges.removeFirst();
-                if (!messages.isEmpty() && messages.getFirst().getPrecedingCartChangeCount() == index) {
-                    assertThat(messages.removeFirst().getRequest()).isEqualTo(expected.getRequest());
-                    continue;
+    void cartColumnsExpandToTheMessagesOfTheStoredChangesInOrder() throws Exception {
+        List<CatalogChange> expectedChanges = new ArrayList<>();
+        for (long cursorMicros = 0; cursorMicros < replica.feed.getHeadMicros(); ) {
+            ChangeBlock block = replica.feed.readChanges(cursorMicros).block();
+            for (var reader = new BlockReader(block); reader.moveToNext(); ) {
+                String requestId = new UUID(reader.getRequestIdHigh(), reader.getRequestIdLow()).toString();
+                CatalogRecord record = successesByRequestId.get(requestId);
+                if (record != null) {
+                    expectedChanges.add(CatalogChange.newBuilder()
+                            .setRequest(RequestMapper.toRequest(record.command()).toBuilder().setRequestId(requestId))
+                            .setResponse(ResponseMapper.toResponse(record.result()))
+                            .setTimestampMicros(reader.getTimestampMicros())
+                            .build());
                 }
-                CatalogRecord record =
-                        successesByRequestId.get(expected.getRequest().getRequestId());
-                var command = (CatalogCommand.CartCommand) record.command();
-                List<Item> items = new ArrayList<>();
-                while (items.size() < columns.getItemCounts(index) + columns.getFreedItemCounts(index)) {
-                    items.add(new Item(
-                            columns.getItemEvents(itemIndex),
-                            columns.getItemSections(itemIndex),
-                            columns.getItemFirstSeats(itemIndex),
-                            columns.getItemSeatCounts(itemIndex++)));
-                }
-                assertThat(new CatalogResult.CartResult(
-                                columns.getTimesMs(index),
-                                CartState.valueOf(columns.getCartStates(index).name()),
-                                columns.getVersions(index),
-                                columns.getExpiriesMs(index),
-                                items.subList(0, columns.getItemCounts(index)),
-                                items.subList(columns.getItemCounts(index), items.size()),
-                                List.of()))
-                        .isEqualTo(record.result());
-                assertThat(List.of(
-                                new UUID(requestIds.getLong(), requestIds.getLong()).toString(),
-                                columns.getOperations(index).name(),
-                                columns.getCartIds(index),
-                                columns.getOwners(index)))
-                        .isEqualTo(List.of(
-                                expected.getRequest().getRequestId(),
-                                command.getOperation().name(),
-                                command.cartId(),
-                                command.owner()));
-                if (command instanceof CatalogCommand.Transfer transfer) {
-                    assertThat(newOwners.next()).isEqualTo(transfer.newOwner());
-                }
-                operations.add(columns.getOperations(index++));
             }
+            cursorMicros = block.throughMicros();
         }
-        assertThat(expectedChanges).isEmpty();
+        var request = WatchRequest.newBuilder().setFailedCommands(WatchRequest.FailedCommands.FAILED_COMMANDS_NONE);
+        List<CatalogChange> changes = new ArrayList<>();
+        Set<CartChangeColumns.Operation> operations = new HashSet<>();
+        for (var batch : FeedFixture.readBatches(replica.openReader(request, 0), 100)) {
+            changes.addAll(CartColumnReader.listCatalogChanges(batch));
+            operations.addAll(batch.getCartChanges().getOperationsList());
+        }
+        assertThat(changes).hasSize(successesByRequestId.size()).isEqualTo(expectedChanges);
         assertThat(operations).hasSizeGreaterThanOrEqualTo(7);
     }
 
@@ -364,7 +337,7 @@ class RandomHistoryTest {
         var request = WatchRequest.newBuilder().setFilter(filter);
         Map<String, CatalogRecord> records = new HashMap<>();
         for (var batch : FeedFixture.readBatches(replica.openReader(request, 0), 100)) {
-            for (CatalogChange change : batch.getCatalogChangesList()) {
+            for (CatalogChange change : CartColumnReader.listCatalogChanges(batch)) {
                 if (change.getResponse().getStatus() == Status.OK) {
                     var record = new CatalogRecord(
                             RequestMapper.toCommand(change.getRequest()),
