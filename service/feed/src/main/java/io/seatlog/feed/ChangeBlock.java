@@ -74,6 +74,11 @@ public record ChangeBlock(long afterMicros, long throughMicros, int changeCount,
         return columns[SHAPES].length == 0;
     }
 
+    /** Requires that no change lies between {@code newAfterMicros} and this block. */
+    ChangeBlock extendRange(long newAfterMicros) {
+        return new ChangeBlock(newAfterMicros, throughMicros, changeCount, columns);
+    }
+
     /** Returns what the disk stores of this block, without a copy. */
     public ChangeBlock selectStoredPart() {
         if (changeCount == 0) {

@@ -33,6 +33,9 @@ final class ChangeSequencer implements ExecutionListener {
 
     private static final int STATE_FORMAT_VERSION = 1;
     private static final long OVERHEAD_BYTES_PER_GROUP = 384;
+    /** Smaller groups are joined, since each block costs its readers a message. */
+    private static final int MIN_UNCOPIED_BYTES = 24 << 10;
+
 
     private static final Comparator<Group> FEED_ORDER =
             Comparator.comparingLong(Group::rankMicros).thenComparingLong(Group::sequence);
@@ -179,9 +182,14 @@ final class ChangeSequencer implements ExecutionListener {
         while (!pendingGroups.isEmpty() && pendingGroups.first().rankMicros() <= watermarkMicros) {
             Group group = pendingGroups.removeFirst();
             pendingBytes -= countBytes(group);
+            boolean endsRank = pendingGroups.isEmpty() || pendingGroups.first().rankMicros() > group.rankMicros();
+            if (endsRank && builder.isEmpty() && group.changes().countBytes() >= MIN_UNCOPIED_BYTES) {
+                output.accept(group.changes().extendRange(emittedMicros));
+                emittedMicros = group.rankMicros();
+                continue;
+            }
             builder.addBlock(group.changes());
-            if (builder.isFull()
-                    && (pendingGroups.isEmpty() || pendingGroups.first().rankMicros() > group.rankMicros())) {
+            if (endsRank && (builder.isFull() || isNextGroupLarge())) {
                 emitBlock(group.rankMicros());
             }
         }
@@ -192,6 +200,10 @@ final class ChangeSequencer implements ExecutionListener {
             unindexedGroups.removeFirst();
         }
         ranks.dropRanksThrough(watermarkMicros);
+    }
+
+    private boolean isNextGroupLarge() {
+        return !pendingGroups.isEmpty() && pendingGroups.first().changes().countBytes() >= MIN_UNCOPIED_BYTES;
     }
 
     private void emitBlock(long throughMicros) {

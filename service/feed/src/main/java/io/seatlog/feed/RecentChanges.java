@@ -89,7 +89,7 @@ final class RecentChanges {
         }
         return block.afterMicros() < cursorMicros
                 ? block.selectRange(cursorMicros, Long.MAX_VALUE)
-                : new ChangeBlock(cursorMicros, block.throughMicros(), block.changeCount(), block.columns());
+                : block.extendRange(cursorMicros);
     }
 
     synchronized long countBytesAfter(long cursorMicros) {

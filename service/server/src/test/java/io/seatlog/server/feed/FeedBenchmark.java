@@ -40,18 +40,19 @@ import java.util.stream.LongStream;
  * Writes a history through a real inventory and feed, and reports its size, the feed's CPU time, the speed of one reader
  * and the latency of queries for a seat's owner and history. Arguments: an empty directory, {@code seats} or {@code carts}, and the command count.
  *
- * <p>Timestamps advance as at 400,000 commands/s, and every fifth instance executes early; with {@code -Dinversions=true}, as if without lookahead. Each hold is released, or each
+ * <p>Timestamps advance as at 400,000 commands/s, and every fifth instance executes early; with {@code -Dinversions=true}, as if without lookahead.
+ * An instance has twice {@code -Dholds} commands. Each hold is released, or each
  * tenth cart purchased, 50 instances later. Owners and cart IDs are random below 2^32 and 2^40.
  */
 public final class FeedBenchmark {
     private static final UUID CLUSTER_ID = new UUID(1, 2);
     private static final int SEAT_COUNT = 30_000_000;
     private static final int EVENT_COUNT = 10_000;
-    private static final int HOLDS_PER_BATCH = 240;
+    private static final int HOLDS_PER_BATCH = Integer.getInteger("holds", 240);
     private static final int RELEASE_DELAY_BATCHES = 50;
-    private static final long BATCH_MICROS = 1_200;
+    private static final long BATCH_MICROS = 5L * HOLDS_PER_BATCH;
     private static final long TTL_MILLIS = 600_000;
-    private static final int SATURATING_BATCH_COUNT = 60_000;
+    private static final int SATURATING_BATCH_COUNT = 15_000_000 / HOLDS_PER_BATCH;
 
     private record Instance(Batch commands, Results results) {}
 
