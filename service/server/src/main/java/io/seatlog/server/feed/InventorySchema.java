@@ -3,6 +3,8 @@ package io.seatlog.server.feed;
 import io.seatlog.catalog.CartChangeReader;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.CatalogOperation;
+import io.seatlog.catalog.ImportScanner;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.ResultCodec;
 import io.seatlog.command.ByteReader;
@@ -68,15 +70,19 @@ public final class InventorySchema implements ChangeSchema {
             }
             return;
         }
+        if (CommandCodec.findOperation(change) == CatalogOperation.IMPORT_CARTS) {
+            ImportScanner.scanItems(change.readPayload(), change.readResult(), (event, section, firstSeat, seatCount, isImported) -> {
+                terms.accept(getEventTerm(event));
+                listSeatTerms(event, section, firstSeat, isImported ? seatCount : 0, terms);
+            });
+            return;
+        }
         CatalogRecord record = CatalogRecord.decodeChange(change);
         for (long event : record.listEvents()) {
             terms.accept(getEventTerm(event));
         }
         if (record.command() instanceof CatalogCommand.CreateEvent create) {
             terms.accept(getCreationTerm(create.eventId()));
-        }
-        for (Item item : record.listCartItems()) {
-            listSeatTerms(item.event(), item.section(), item.firstSeat(), item.count(), terms);
         }
     }
 

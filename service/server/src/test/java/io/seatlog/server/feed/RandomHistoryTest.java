@@ -16,6 +16,7 @@ import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogView;
 import io.seatlog.catalog.EventState;
+import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.feed.BlockReader;
@@ -279,6 +280,39 @@ class RandomHistoryTest {
         }
         assertThat(changes).hasSize(successesByRequestId.size()).isEqualTo(expectedChanges);
         assertThat(operations).hasSizeGreaterThanOrEqualTo(7);
+    }
+
+    @Test
+    void indexTermsAreTheEventsAndSeatsOfEachChange() throws Exception {
+        int importCount = 0;
+        for (long cursorMicros = 0; cursorMicros < replica.feed.getHeadMicros(); ) {
+            ChangeBlock block = replica.feed.readChanges(cursorMicros).block();
+            for (var reader = new BlockReader(block); reader.moveToNext(); ) {
+                if (reader.isSuccessful() && CommandCodec.isCatalogCommand(reader)) {
+                    CatalogRecord record = CatalogRecord.decodeChange(reader);
+                    Set<Long> terms = new HashSet<>();
+                    new InventorySchema().listIndexTerms(reader, terms::add);
+                    assertThat(terms).isEqualTo(listExpectedTerms(record));
+                    importCount += record.listImportedCarts().size();
+                }
+            }
+            cursorMicros = block.throughMicros();
+        }
+        assertThat(importCount).isPositive();
+    }
+
+    private static Set<Long> listExpectedTerms(CatalogRecord record) {
+        Set<Long> terms = new HashSet<>();
+        record.listEvents().forEach(event -> terms.add(InventorySchema.getEventTerm(event)));
+        if (record.command() instanceof CatalogCommand.CreateEvent create) {
+            terms.add(InventorySchema.getCreationTerm(create.eventId()));
+        }
+        for (Item item : record.listCartItems()) {
+            for (int index = 0; item.hasSeats() && index < item.count(); index++) {
+                terms.add(InventorySchema.getSeatTerm(item.event(), item.section(), item.firstSeat() + index));
+            }
+        }
+        return terms;
     }
 
     private List<ExpiryNotice> readNotices(long cursorMicros) throws Exception {
