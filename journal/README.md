@@ -41,6 +41,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Sending past a slow sync](early-messages.md)
 - [Epochs](epochs.md)
 - [The feed's CPU time, and carts at catch-up speed](feed-cpu-and-cart-columns.md)
+- [Carts in columns by default, a cheaper writer, and the index's collisions](feed-columns-and-index.md)
 - [A feed cursor that works on any replica](feed-cursor.md)
 - [History that a snapshot skips](feed-history-in-snapshots.md)
 - [The change feed on disk](feed-on-disk.md)

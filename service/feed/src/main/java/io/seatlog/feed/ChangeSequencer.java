@@ -36,7 +36,6 @@ final class ChangeSequencer implements ExecutionListener {
     /** Smaller groups are joined, since each block costs its readers a message. */
     private static final int MIN_UNCOPIED_BYTES = 24 << 10;
 
-
     private static final Comparator<Group> FEED_ORDER =
             Comparator.comparingLong(Group::rankMicros).thenComparingLong(Group::sequence);
 

@@ -2,8 +2,8 @@ package io.seatlog.server.feed;
 
 import io.seatlog.catalog.CartChangeReader;
 import io.seatlog.catalog.CatalogCommand;
-import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.CatalogOperation;
+import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.ImportScanner;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.ResultCodec;
@@ -71,10 +71,11 @@ public final class InventorySchema implements ChangeSchema {
             return;
         }
         if (CommandCodec.findOperation(change) == CatalogOperation.IMPORT_CARTS) {
-            ImportScanner.scanItems(change.readPayload(), change.readResult(), (event, section, firstSeat, seatCount, isImported) -> {
-                terms.accept(getEventTerm(event));
-                listSeatTerms(event, section, firstSeat, isImported ? seatCount : 0, terms);
-            });
+            ImportScanner.scanItems(
+                    change.readPayload(), change.readResult(), (event, section, firstSeat, seatCount, isImported) -> {
+                        terms.accept(getEventTerm(event));
+                        listSeatTerms(event, section, firstSeat, isImported ? seatCount : 0, terms);
+                    });
             return;
         }
         CatalogRecord record = CatalogRecord.decodeChange(change);
