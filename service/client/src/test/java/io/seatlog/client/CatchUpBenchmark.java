@@ -50,7 +50,6 @@ public final class CatchUpBenchmark {
             while (true) {
                 Changes changes = feed.pollChanges(TIMEOUT).orElseThrow();
                 if (isAtEnd(changes)
-                        || !changes.listChanges().isEmpty()
                         || !changes.listCartChanges().isEmpty()) {
                     System.out.printf(
                             "%,d imported carts in %.1f s%n", cartCount, (System.nanoTime() - startNanos) / 1e9);

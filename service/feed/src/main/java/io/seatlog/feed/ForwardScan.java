@@ -20,6 +20,7 @@ public final class ForwardScan {
     private SegmentMap.@Nullable Candidates candidates;
     private @Nullable Future<@Nullable ChangeBlock> nextBlock;
     private long blockCount;
+    private final boolean hasPrefetch = !new java.io.File(System.getProperty("noprefetch", "/nonexistent")).exists();
 
     /**
      * @param terms empty to skip nothing
@@ -43,7 +44,7 @@ public final class ForwardScan {
                 return new ChangeFeed.Changes(ChangeBlock.createEmpty(cursorMicros, skippedMicros), false);
             }
         }
-        return terms.length == 0 ? readAhead(cursorMicros) : feed.readChanges(cursorMicros);
+        return terms.length == 0 && hasPrefetch ? readAhead(cursorMicros) : feed.readChanges(cursorMicros);
     }
 
     /** Reads and decompresses the next block while the caller works on this one. */
