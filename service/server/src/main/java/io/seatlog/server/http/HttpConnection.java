@@ -78,6 +78,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private final IdleStateHandler idleTimer =
             new IdleStateHandler(/* observeOutput= */ true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     private @Nullable ChannelHandlerContext shortcutOutput;
+    private @Nullable ChannelHandlerContext directOutput;
+    private boolean isReading;
     private @Nullable KnownHeaders knownHeaders;
 
     /** As they were before the last authentication. */
@@ -108,6 +110,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         channel.pipeline()
                 .addLast(new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true), http.idleTimer, http.decoder, http);
         // The request has just reset the timer, so the response can bypass it.
+        http.directOutput = channel.pipeline().context(FlushConsolidationHandler.class);
         http.shortcutOutput = channel.pipeline().context(http.idleTimer);
     }
 
@@ -153,6 +156,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
+        isReading = true;
         if (!acceptingRequests || connection.isEvicted()) {
             return;
         }
@@ -172,6 +176,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         if (message instanceof HttpContent content && request != null) {
             appendContent(request, content);
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        isReading = false;
     }
 
     private void startRequest(HttpRequest head) {
@@ -306,9 +315,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             pendingResponses.remove();
             pendingWeight -= next.weight;
             connection.responseMemory.addBytes(-estimateBytes(next.response));
-            ChannelFuture write = channel.writeAndFlush(next.response.createBuffer(channel.alloc()));
-            if (next.permit != null) {
-                write.addListener(_ -> next.releasePermit());
+            // A connection with few requests in flight rarely has a second response in the same turn.
+            boolean flushesAtOnce = !isReading && pendingResponses.size() < 16;
+            var output = java.util.Objects.requireNonNull(flushesAtOnce ? directOutput : shortcutOutput);
+            ByteBuf bytes = next.response.createBuffer(channel.alloc());
+            if (next.permit == null) {
+                var _ = output.writeAndFlush(bytes, channel.voidPromise());
+            } else {
+                output.writeAndFlush(bytes).addListener(_ -> next.releasePermit());
             }
         }
         if (!acceptingRequests && pendingResponses.isEmpty() && !closing) {
