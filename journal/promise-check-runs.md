@@ -50,6 +50,8 @@ The model was corrected after the first record, and once each after those of B a
   It was also incomplete in three runs that killed the replicas which it was reading, and was stopped early in one.
 - The ownership history of an archived event omits a later release, so it shows that hold until its expiry. Commands skip archived items by design, and the manual now says so for the history too.
 
+**Commit 686b327d passed `--faults all`** on 12 cores of its own: 30 faults of the voters, 95 of the readers and 321,557 calls, without background load. The slowest answer took 2526 ms.
+
 ## Release 0.4.0
 
 On commit 702e484 of 0.4.0, one run of `--seed 2 --faults all --background-rate 400000` passes on 24 cores, with 432,294 calls and a slowest answer of 2.3 s.

@@ -2,6 +2,27 @@
 
 Every run of `bench --scenario` in the last work on 0.5.0, each once. Every history was clean. The requirements are meant for 32 cores.
 
+## An idle machine, commit 2363a1c8
+
+AMD EPYC with 32 virtual cores. Two runs on 16 cores each shared it at a time. In the first 13 minutes, those cores waited 999 s for the host.
+
+| Scenario | Cores | Slowest answer, ms | Result |
+|---|---|---|---|
+| `change-members` | 32 | 963 | Passed |
+| `rolling-upgrade` | 32 | 730 | Passed |
+| `rolling-upgrade`, before that | 16 | 2,249 | **Failed:** 127,400 commands did not execute, and four steps came after the load |
+| `kill-two` | 16 | 2,847 | **Failed:** 1,379,300 refusals, from 10 s after the restart of the two. Not traced; it also failed at that step on 12 cores |
+| `many-connections` | 16 | 2,215 | **Failed:** 28,278 refusals in the first 5 s, and an RSS of 4,453 MiB against 3,072. Not traced |
+| `reference`, `one-seat`, `chain` | 16 | 345, 327, 316 | Passed |
+| `kill-one`, `pause`, `two-down`, `kill-during-recovery` | 16 | 728, 433, 893, 701 | Passed |
+| `wipe`, `power-loss-one`, `rolling-restart`, `recovery-storm` | 16 | 407, 439, 684, 1,904 | Passed |
+| `cut-link`, `one-way-cuts`, `flapping`, `packet-loss` | 16 | 548, 704, 784, 332 | Passed |
+| `clock-offset`, `slow-disk`, `stutter` | 16 | 340, 492, 423 | Passed |
+| `kill-all`, `power-loss-all`, `isolated-regions` | 16 | 9,525, 9,586, 9,507, also without a quorum | Passed |
+
+No time was left to repeat `kill-two`, `many-connections` and the two bursts of unbatched commands on 32 cores. Not run in this series: `hot-1000`, `long-outage`, the six outages on slow links,
+`slow-laggard`, `overload`, `non-reading-client`, `soak`, `rebuild`, `rebuild-baseline`, `platform-kill-one`, and `platform` at its rate.
+
 ## An idle machine, commit a75dbd47
 
 AMD EPYC with 32 virtual cores. The runs on 12 and on 20 cores shared it.
