@@ -180,3 +180,20 @@ The slowest seeds that remain restart with a cluster time that is up to 3 s behi
 Two of 48,000 seeds failed. [One](store-exceeds-simulated-bound.md) showed a bug that is fixed, and [one](late-progress-after-restart-with-wrong-clocks.md) that `PROGRESS` is stricter than the promise.
 A few thousand seeds reach 17 of the 18 recovery branches. The margin of `PROGRESS` is small because, with round trips of 250 ms and replicas that fail several times a second,
 a command and its retry can each wait for a recovery or a snapshot.
+
+## The sweeps of 0.5.0
+
+| Options | First seeds | Seeds | Failures |
+|---|---|---|---|
+| `--catalog --epochs`, on successive commits from 42a8a49d | 43,001,001 | 54,000 | 0 |
+| `--catalog --epochs`, on the code of 9626afaf | 43,055,001 and 44,030,001 | 49,000 | 0 |
+| None, on 9626afaf | 44,010,001 | 4,000 | 1 |
+| `--catalog`, on 9626afaf | 44,020,001 | 4,000 | 2 |
+
+All three failures are of `PROGRESS`, with seven or eight replicas and a majority of wrong clocks. **None is traced,** and the rate is higher than that of 0.4.0, so a regression is possible.
+
+- 44010505 has relayed routes of up to six hops. Its request ended as unknown after 4.75 s, and was then refused.
+- In 44021163, a bare quorum of four served, and had not executed a request after 5 s.
+- In 44023439, several replicas were still rejoining or catching up after a power loss of the cluster.
+
+A seed with both options takes about 0.5 s of one core. Its profile is flat: 30% is the core's timers, and no method has over 2%, so the simulator was not optimized.
