@@ -40,6 +40,11 @@ final class CartCells {
             cells.moveValues(target.cells, cells.getSize());
             extensions.moveValues(target.extensions, extensions.getSize());
         }
+
+        void clearSlots() {
+            cells.clearValues();
+            extensions.clearValues();
+        }
     }
 
     CartCells(int pageShift) {

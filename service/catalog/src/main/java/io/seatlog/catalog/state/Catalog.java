@@ -209,6 +209,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     private synchronized void startRestore() {
         isRestoring = true;
         changes.startRestore();
+        lanes.forEach(lane -> lane.writer.discardChanges());
     }
 
     @Override

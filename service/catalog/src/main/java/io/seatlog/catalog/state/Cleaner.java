@@ -52,8 +52,7 @@ final class Cleaner {
 
     void restartCleanup() {
         queues.forEach(RemovalQueue::clearSlots);
-        remover.dueEntries.clearValues();
-        remover.deferredEntries.clearValues();
+        remover.discardEntries();
         scheduleCountRemoval();
         sweptSlot = 0;
     }

@@ -9,6 +9,7 @@ import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.CorruptedStateException;
 import io.seatlog.command.RecordTable;
+import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -152,8 +153,12 @@ final class EventTable implements RecordTable {
             event = new Event(eventId, ++eventCount);
             changes.markEvent(event);
             if (eventCount == events.length) {
-                events = Arrays.copyOf(events, 2 * eventCount);
-                eventIds = Arrays.copyOf(eventIds, 2 * eventCount);
+                Event[] newEvents = Arrays.copyOf(events, 2 * eventCount);
+                long[] newIds = Arrays.copyOf(eventIds, 2 * eventCount);
+                // Stale reads take no lock.
+                VarHandle.storeStoreFence();
+                events = newEvents;
+                eventIds = newIds;
             }
             events[eventCount] = event;
             Parity.setLong(eventIds, eventCount, eventId);

@@ -2,6 +2,7 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.state.CartCells.FreeSlots;
+import java.util.stream.Stream;
 
 /**
  * One {@link Lane}'s share of the state that no key guards: free slots, change marks and the queue of the cleanup.
@@ -94,5 +95,12 @@ final class LaneWriter {
             tables.counts.markCount(changedCounts.popValue(), (int) changedCounts.popValue());
         }
         ownSlots.moveSlots(tables.carts.store.freeSlots);
+    }
+
+    /** For a restore. After a lane has failed, this still has slots of the old state. */
+    void discardChanges() {
+        ownSlots.clearSlots();
+        Stream.of(changedCarts, changedEvents, changedDefinitions, changedCounts)
+                .forEach(LongStack::clearValues);
     }
 }

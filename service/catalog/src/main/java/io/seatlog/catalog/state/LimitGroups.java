@@ -2,6 +2,7 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.RecordTable;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
@@ -39,7 +40,10 @@ final class LimitGroups implements RecordTable {
         if (slot == 0) {
             slot = ++lastSlot;
             if (fields.length == slot * FIELD_COUNT) {
-                fields = Arrays.copyOf(fields, 2 * fields.length);
+                long[] newFields = Arrays.copyOf(fields, 2 * fields.length);
+                // Stale reads take no lock.
+                VarHandle.storeStoreFence();
+                fields = newFields;
             }
             setField(slot, ABSOLUTE_ID, Math.abs(groupId));
             setField(slot, IS_PRIVATE, groupId < 0 ? 1 : 0);

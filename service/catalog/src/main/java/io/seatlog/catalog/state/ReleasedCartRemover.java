@@ -61,4 +61,11 @@ final class ReleasedCartRemover {
     void publishChanges() {
         freedSlots.moveSlots(carts.store.freeSlots);
     }
+
+    /** For a restore; see {@link LaneWriter#discardChanges}. */
+    void discardEntries() {
+        dueEntries.clearValues();
+        deferredEntries.clearValues();
+        freedSlots.clearSlots();
+    }
 }
