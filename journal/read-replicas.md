@@ -40,3 +40,12 @@ Three voters and two readers on a heavily shared machine, without load:
 | Reader paused for 6 s | The request that waited in the socket got 503 (6,589 ms old); 1.5 s later the answer was current. |
 | Reader killed and wiped | 503 until it had loaded, then the current map. |
 | Its voter paused | The highest age seen was 1,453 ms; it then followed another voter. |
+
+## Across a change of the cluster version
+
+The second build's reader stayed `STARTING` after `upgrade finalize`. A real release would have had the same defect: a state machine gets its tables from the
+cluster version, but a backup did not state its version, and the reader restored it into a state machine of version 1. So did `export-backup`, `advance-backup` and `rewind-backup`.
+The header now has the version, and all of them restore through `BackupFile.createStateMachine`, which refuses a later version by name. `RollingUpgradeTest` takes a reader through the finalization and a reload.
+
+A running reader keeps its tables, since a change carries its result. Reloading at the finalization was rejected: all readers would be unavailable at once.
+The release that adds version 2 must still let a restored cluster start in that version, and tell `advance-backup` where the version changed, since the feed has no epochs.

@@ -39,6 +39,10 @@ public final class PinnedBackup implements AutoCloseable {
         return checkpoint.header().epochState().getCapacity();
     }
 
+    public int getClusterVersion() {
+        return checkpoint.header().epochState().getClusterVersion();
+    }
+
     public int getPartCount() {
         return chunks.size();
     }
@@ -63,7 +67,8 @@ public final class PinnedBackup implements AutoCloseable {
         return new Backup(
                 getWatermarkMicros(),
                 IntStream.range(0, getPartCount()).mapToObj(this::readPart).toList(),
-                getCapacity());
+                getCapacity(),
+                getClusterVersion());
     }
 
     @Override

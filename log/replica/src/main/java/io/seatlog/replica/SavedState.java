@@ -53,7 +53,8 @@ public final class SavedState {
             return new Backup(
                     snapshot.watermark(),
                     List.copyOf(snapshot.applierParts()),
-                    snapshot.epochState().getCapacity());
+                    snapshot.epochState().getCapacity(),
+                    snapshot.epochState().getClusterVersion());
         }
     }
 
@@ -84,7 +85,8 @@ public final class SavedState {
         long watermark = executor.executeInstances(applier, assumesIdlePeers);
         checkArgument(watermark > Proposal.STALENESS_BOUND_MICROS, "no replica has served from %s", dataDirectories);
         return new ReplayedState(
-                new Backup(watermark, applier.captureSnapshot(), epochState.getCapacity()),
+                new Backup(
+                        watermark, applier.captureSnapshot(), epochState.getCapacity(), epochState.getClusterVersion()),
                 executor.listUndeterminedCommands());
     }
 

@@ -5,11 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.collect.ObjectArrays;
+import io.seatlog.api.SeatState;
+import io.seatlog.client.ClientOptions;
+import io.seatlog.client.Endpoint;
+import io.seatlog.client.SeatClient;
+import io.seatlog.client.SeatMap;
 import io.seatlog.cluster.Fault;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
+import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,6 +65,48 @@ class RollingUpgradeTest {
                         .contains("SEAT_UNAVAILABLE");
                 assertThat(cluster.getLogFile(name)).content().doesNotContain("results differ", "is damaged");
             }
+        }
+    }
+
+    @Test
+    void upgradedReaderFollowsTheFinalizationAndLoadsTheNewFormat() throws Exception {
+        try (LocalCluster cluster = LocalCluster.open(directory, OPTIONS)) {
+            cluster.applyFault(Fault.of(Fault.Action.UPGRADE));
+            ReplicaConfig reader = cluster.getReaders().startReaders(1).getFirst();
+            cluster.applyFault(Fault.of(Fault.Action.UPGRADE, reader.name()));
+            buySeat(1);
+            assertThat(listSoldSeats(cluster, reader)).containsExactly(1);
+
+            // The voters remember the first build's reader for some seconds.
+            while (runCommand("upgrade", "finalize").exitCode() == ExitCode.REFUSED) {
+                Thread.sleep(500);
+            }
+            buySeat(2);
+            assertThat(listSoldSeats(cluster, reader)).containsExactly(1, 2);
+
+            cluster.applyFault(Fault.of(Fault.Action.RESTART, reader.name()));
+            buySeat(3);
+            assertThat(listSoldSeats(cluster, reader)).containsExactly(1, 2, 3);
+
+            // This process runs the first build.
+            Path backup = directory.resolve("version-2.backup");
+            requireSuccess(runCommand("backup", backup));
+            assertThat(CliResult.runCommand("export-backup", backup).errors())
+                    .contains("the backup has the cluster version 2, but this binary supports at most 1");
+        }
+    }
+
+    private static List<Integer> listSoldSeats(LocalCluster cluster, ReplicaConfig reader)
+            throws IOException, InterruptedException {
+        cluster.getReaders().awaitCurrent(reader.name(), Duration.ofSeconds(60));
+        // A reader can cache a seat map for this long.
+        Thread.sleep(1_000);
+        try (var client = new SeatClient(new ClientOptions(List.of(new Endpoint(reader.host(), reader.grpcPort()))))) {
+            SeatMap map = client.getSeatMap(0, 5).join();
+            return IntStream.range(0, 5)
+                    .filter(seat -> map.getState(seat) == SeatState.SOLD)
+                    .boxed()
+                    .toList();
         }
     }
 

@@ -221,7 +221,7 @@ final class FeedFollower {
         heapGate.checkCapacity(backupCatalogSeats, backupBytes);
         isCorrupted = false;
         inventory.getSeats().growSeats(header.getSeatCount());
-        var loaded = new StateReplayer(inventory, header.getRetryWindowMs(), header.getWatermarkMicros(), parts);
+        var loaded = new StateReplayer(inventory, header, parts);
         replayer = loaded;
         verifier.restartAfter(loaded.getCursorMicros());
         horizonMicros = header.getHorizonMicros();

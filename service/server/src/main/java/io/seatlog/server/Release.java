@@ -12,7 +12,7 @@ public final class Release {
         return 1;
     }
 
-    static StateMachine createStateMachine(Inventory inventory) {
+    public static StateMachine createStateMachine(Inventory inventory) {
         return inventory;
     }
 }

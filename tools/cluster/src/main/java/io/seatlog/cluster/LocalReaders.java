@@ -25,7 +25,13 @@ public final class LocalReaders {
     private static final int PORT_OFFSET = 50;
 
     private static final Set<Fault.Action> ACTIONS = EnumSet.of(
-            Fault.Action.KILL, Fault.Action.RESTART, Fault.Action.WIPE, Fault.Action.PAUSE, Fault.Action.RESUME);
+            Fault.Action.KILL,
+            Fault.Action.RESTART,
+            Fault.Action.WIPE,
+            Fault.Action.PAUSE,
+            Fault.Action.RESUME,
+            Fault.Action.UPGRADE,
+            Fault.Action.DOWNGRADE);
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -140,6 +146,9 @@ public final class LocalReaders {
             }
             if (fault.action() == Fault.Action.WIPE) {
                 directory.emptyReplicaDirectory(name);
+            } else if (fault.action() == Fault.Action.UPGRADE || fault.action() == Fault.Action.DOWNGRADE) {
+                launcher.setUpgraded(name, fault.action() == Fault.Action.UPGRADE);
+                startProcess(reader);
             } else if (fault.action() == Fault.Action.RESTART) {
                 startProcess(reader);
             }

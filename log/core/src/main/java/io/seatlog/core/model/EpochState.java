@@ -26,6 +26,12 @@ public record EpochState(
         return openingSeal == null ? Map.of() : openingSeal.successor().capacity();
     }
 
+    public int getClusterVersion() {
+        return openingSeal == null
+                ? Epoch.FIRST_CLUSTER_VERSION
+                : openingSeal.successor().clusterVersion();
+    }
+
     public void encodeSeals(ByteWriter output) {
         encodeOptionalSeal(openingSeal, output);
         encodeOptionalSeal(closingSeal, output);

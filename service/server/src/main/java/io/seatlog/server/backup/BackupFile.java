@@ -14,9 +14,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.seatlog.api.backup.BackupChunk;
 import io.seatlog.api.backup.BackupHeader;
+import io.seatlog.catalog.state.Inventory;
+import io.seatlog.command.Epoch;
+import io.seatlog.command.StateMachine;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.replica.Backup;
+import io.seatlog.server.Release;
 import io.seatlog.server.feed.CursorCodec;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -45,11 +49,15 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
     private static final byte[] FIRST_LINE = (MAGIC + "\n").getBytes(US_ASCII);
 
     static Iterator<BackupChunk> createChunks(ClusterConfig config, Backup backup) {
-        return createChunks(createHeader(config.withCapacity(backup.capacity())).build(), backup);
+        return createChunks(
+                createHeader(config.withCapacity(backup.capacity()), backup.clusterVersion())
+                        .build(),
+                backup);
     }
 
-    static BackupHeader.Builder createHeader(ClusterConfig config) {
+    static BackupHeader.Builder createHeader(ClusterConfig config, int clusterVersion) {
         return BackupHeader.newBuilder()
+                .setClusterVersion(clusterVersion)
                 .setClusterId(config.clusterId().toString())
                 .setSeatCount(config.getSeatCount())
                 .setCatalogSeats(config.getCatalogSeats())
@@ -127,6 +135,29 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
         return header.getCatalogSeats() != 0 ? header.getCatalogSeats() : Setting.CATALOG_SEATS.getDefaultValue();
     }
 
+    public static int getClusterVersion(BackupHeader header) {
+        return Math.max(Epoch.FIRST_CLUSTER_VERSION, header.getClusterVersion());
+    }
+
+    /**
+     * Returns the state machine through which {@code inventory} restores a backup.
+     *
+     * @throws IllegalArgumentException if this release does not support {@code clusterVersion}
+     */
+    public static StateMachine createStateMachine(Inventory inventory, int clusterVersion) {
+        checkArgument(
+                clusterVersion <= Release.getMaxClusterVersion(),
+                "the backup has the cluster version %s, but this binary supports at most %s; use a newer release",
+                clusterVersion,
+                Release.getMaxClusterVersion());
+        StateMachine stateMachine = Release.createStateMachine(inventory);
+        if (clusterVersion > Epoch.FIRST_CLUSTER_VERSION) {
+            // A backup has no members, and the inventory already has its capacity.
+            stateMachine.startEpoch(Epoch.createFirst(0, 0, 0).createSuccessor().withClusterVersion(clusterVersion));
+        }
+        return stateMachine;
+    }
+
     /** Returns {@code config} as the configuration of a cluster that starts from this backup. */
     public ClusterConfig applyTo(ClusterConfig config) {
         return config.withSetting(Setting.SEAT_COUNT, header.getSeatCount())
@@ -150,6 +181,12 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
                 file.checksum,
                 file.header.getSeatCount(),
                 file.header.getRetryWindowMs());
+        checkArgument(
+                getClusterVersion(file.header) == Epoch.FIRST_CLUSTER_VERSION,
+                "%s has the cluster version %s, but this binary starts a cluster with version %s; use a newer release",
+                path,
+                file.header.getClusterVersion(),
+                Epoch.FIRST_CLUSTER_VERSION);
         return new Backup(file.header.getWatermarkMicros(), parts);
     }
 

@@ -43,7 +43,9 @@ public final class BackupRewinder {
                 backupTime,
                 now);
         var inventory = new Inventory(header.getSeatCount(), BackupFile.getCatalogSeats(header));
-        var applier = new CommandApplier(inventory, header.getRetryWindowMs() * 1000);
+        var applier = new CommandApplier(
+                BackupFile.createStateMachine(inventory, BackupFile.getClusterVersion(header)),
+                header.getRetryWindowMs() * 1000);
         applier.restoreSnapshot(parts);
         long nowMillis = now.toEpochMilli();
         List<Range<Instant>> expiredRanges = applier

@@ -139,10 +139,11 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
 
     private BackupChunk createHeaderChunk(PinnedBackup backup) {
         return BackupChunk.newBuilder()
-                .setHeader(BackupFile.createHeader(config.withCapacity(backup.getCapacity()))
-                        .setWatermarkMicros(backup.getWatermarkMicros())
-                        .setHorizonMicros(backup.getHorizonMicros())
-                        .setPartCount(backup.getPartCount()))
+                .setHeader(
+                        BackupFile.createHeader(config.withCapacity(backup.getCapacity()), backup.getClusterVersion())
+                                .setWatermarkMicros(backup.getWatermarkMicros())
+                                .setHorizonMicros(backup.getHorizonMicros())
+                                .setPartCount(backup.getPartCount()))
                 .build();
     }
 

@@ -6,6 +6,7 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.replica.SavedState;
 import io.seatlog.replica.SavedState.ReplayedState;
 import io.seatlog.server.FixedKeysFile;
+import io.seatlog.server.Release;
 import io.seatlog.server.SeatServer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,7 +44,7 @@ public record OfflineBackup(BackupFile file, List<UndeterminedCommand> undetermi
                     SeatServer.createReplicaOptions(
                             config, config.getReplicaNames().getFirst(), dataDirectories.getFirst()),
                     dataDirectories,
-                    new Inventory(config.getSeatCount(), config.getCatalogSeats()),
+                    Release.createStateMachine(new Inventory(config.getSeatCount(), config.getCatalogSeats())),
                     assumesIdlePeers);
         } catch (IllegalArgumentException exception) {
             String differences = dataDirectories.stream()

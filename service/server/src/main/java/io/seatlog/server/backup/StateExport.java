@@ -15,6 +15,7 @@ import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Writes the state of a backup or a stopped replica as CSV, with the owners that the maps lack. */
@@ -44,7 +45,7 @@ public final class StateExport {
         var parts = new BackupParts(backupFile);
         var header = parts.getFile().header();
         writeCsv(
-                new Backup(header.getWatermarkMicros(), parts),
+                new Backup(header.getWatermarkMicros(), parts, Map.of(), BackupFile.getClusterVersion(header)),
                 header.getSeatCount(),
                 BackupFile.getCatalogSeats(header),
                 header.getRetryWindowMs());
@@ -89,7 +90,8 @@ public final class StateExport {
 
     private void writeCsv(Backup state, int seatCount, long catalogSeats, long retryWindowMillis) throws IOException {
         var restored = new Inventory(seatCount, catalogSeats);
-        new CommandApplier(restored, retryWindowMillis * 1000).restoreSnapshot(state.parts());
+        new CommandApplier(BackupFile.createStateMachine(restored, state.clusterVersion()), retryWindowMillis * 1000)
+                .restoreSnapshot(state.parts());
         long watermarkMillis = state.watermarkMicros() / 1000;
         if (content == Content.SEATS) {
             writeSeats(restored.getSeats(), watermarkMillis);

@@ -83,7 +83,7 @@ public final class FeedBackups {
                 source,
                 toInstant(header.getHorizonMicros()));
         var inventory = new Inventory(header.getSeatCount(), BackupFile.getCatalogSeats(header));
-        var replayer = new StateReplayer(inventory, header.getRetryWindowMs(), header.getWatermarkMicros(), parts);
+        var replayer = new StateReplayer(inventory, header, parts);
         // The feed does not record the epochs in which the capacity has grown, and the members have checked each
         // change.
         inventory.getCatalog().setCapacity(Long.MAX_VALUE / 2);

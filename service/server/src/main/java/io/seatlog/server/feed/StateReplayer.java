@@ -3,6 +3,7 @@ package io.seatlog.server.feed;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogKeys;
@@ -20,6 +21,7 @@ import io.seatlog.command.Results;
 import io.seatlog.feed.BlockReader;
 import io.seatlog.feed.Change;
 import io.seatlog.feed.ChangeBlock;
+import io.seatlog.server.backup.BackupFile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,11 +54,13 @@ public final class StateReplayer {
     private long batchMaxLagMillis;
 
     /** Replaces the state of {@code inventory}, which must not execute any command afterwards, with a backup's. */
-    public StateReplayer(Inventory inventory, long retryWindowMillis, long watermarkMicros, List<byte[]> parts) {
+    public StateReplayer(Inventory inventory, BackupHeader header, List<byte[]> parts) {
         this.inventory = inventory;
-        cursorMicros = watermarkMicros;
+        cursorMicros = header.getWatermarkMicros();
         inventory.setResultSource(this::takeRecordedResult);
-        applier = new CommandApplier(inventory, retryWindowMillis * 1000);
+        applier = new CommandApplier(
+                BackupFile.createStateMachine(inventory, BackupFile.getClusterVersion(header)),
+                header.getRetryWindowMs() * 1000);
         applier.restoreSnapshot(parts);
 
         // The voters have checked each change against the capacity, which may have grown since the backup.

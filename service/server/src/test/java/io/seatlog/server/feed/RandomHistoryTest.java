@@ -14,6 +14,7 @@ import io.seatlog.api.GetOwnershipRequest;
 import io.seatlog.api.Ownership;
 import io.seatlog.api.Status;
 import io.seatlog.api.WatchRequest;
+import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogResult;
@@ -240,7 +241,13 @@ class RandomHistoryTest {
     void backupAdvancedByTheFeedHasTheStateOfEachLaterTime() throws Exception {
         for (SavedBackup backup : backups) {
             Inventory inventory = FeedFixture.createInventory();
-            var replayer = new StateReplayer(inventory, 3_600_000, backup.watermarkMicros(), backup.parts());
+            var replayer = new StateReplayer(
+                    inventory,
+                    BackupHeader.newBuilder()
+                            .setRetryWindowMs(3_600_000)
+                            .setWatermarkMicros(backup.watermarkMicros())
+                            .build(),
+                    backup.parts());
             for (var state : statesByMillis.entrySet()) {
                 long throughMicros = state.getKey() * 1000 + 999;
                 while (replayer.getCursorMicros() < throughMicros) {

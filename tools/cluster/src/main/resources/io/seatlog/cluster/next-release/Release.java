@@ -37,7 +37,7 @@ public final class Release {
         return PURCHASE_TIMES_VERSION;
     }
 
-    static StateMachine createStateMachine(Inventory inventory) {
+    public static StateMachine createStateMachine(Inventory inventory) {
         return (StateMachine) Proxy.newProxyInstance(
                 Release.class.getClassLoader(), Inventory.class.getInterfaces(), new NextInventory(inventory));
     }
