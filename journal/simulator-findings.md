@@ -190,10 +190,12 @@ a command and its retry can each wait for a recovery or a snapshot.
 | None, on 9626afaf | 44,010,001 | 4,000 | 1 |
 | `--catalog`, on 9626afaf | 44,020,001 | 4,000 | 2 |
 
-All three failures are of `PROGRESS`, with seven or eight replicas and a majority of wrong clocks. **None is traced,** and the rate is higher than that of 0.4.0, so a regression is possible.
+All three failures are of `PROGRESS`, with seven or eight replicas. I first blamed wrong clocks for all of them, since each seed allows a wrong majority; the traces show three causes.
 
-- 44010505 has relayed routes of up to six hops. Its request ended as unknown after 4.75 s, and was then refused.
-- In 44021163, a bare quorum of four served, and had not executed a request after 5 s.
-- In 44023439, several replicas were still rejoining or catching up after a power loss of the cluster.
+| Seed | Cause | Change |
+|---|---|---|
+| 44010505 | The quorum was a stable tree, but its routes kept moving to three replicas that restarted with other clocks. A forwarder's clock offset cancels only between reports of the same clock, so such routes seemed cheaper by any amount. | A stable route is kept until another has been cheapest for 1.5 s (`RoutingTest`). One replica's route changes fell from 39 to 5, and the cluster had caught up after 6 s, where it had executed nothing. **The seed still fails:** a command proposed just before the cuts misses the 5 s on three hops, which is a known issue. |
+| 44021163 | No clock was wrong. A member of the bare quorum was still starting for 1.8 s, and three failing replicas then kept execution a second behind. Its first admitted attempt was refused after 2.2 s. | None. Every attempt was answered in time; `PROGRESS` [counts them together](late-progress-after-restart-with-wrong-clocks.md). |
+| 44023439 | All eight clocks were wrong, five by about a year in either direction, and the other three kept stepping. They were the median, so cluster time followed them four times in 3 s. | None. That is outside the fault model, and every attempt was refused within 2 s. |
 
 A seed with both options takes about 0.5 s of one core. Its profile is flat: 30% is the core's timers, and no method has over 2%, so the simulator was not optimized.

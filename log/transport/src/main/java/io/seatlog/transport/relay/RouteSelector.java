@@ -1,6 +1,7 @@
 package io.seatlog.transport.relay;
 
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the route to one peer. It changes routes reluctantly, since each change reorders or delays messages. */
 final class RouteSelector {
@@ -14,6 +15,11 @@ final class RouteSelector {
 
     /** For how long a link of {@link #route} has been down. */
     private long downTicks;
+
+    /** The route that should replace {@link #route}, and for how long it has been the cheapest. */
+    private @Nullable Route challenger;
+
+    private long challengerTicks;
 
     RouteSelector(int self, int peer, LinkStateTable table) {
         this.self = self;
@@ -29,6 +35,7 @@ final class RouteSelector {
 
     void countTick() {
         downTicks = table.getState(route) == LinkState.DOWN ? downTicks + 1 : 0;
+        challengerTicks++;
     }
 
     /**
@@ -48,6 +55,7 @@ final class RouteSelector {
         }
         route = selected;
         downTicks = 0;
+        challenger = null;
         return true;
     }
 
@@ -69,9 +77,20 @@ final class RouteSelector {
 
     private Optional<Route> findPreferredRoute() {
         return table.findCheapestRoute(self, route.getDestination())
-                .map(cheapest -> table.isSettled(route)
-                                && table.sumSkewedCosts(route) - table.sumSkewedCosts(cheapest) < MIN_GAIN_MICROS
-                        ? route
-                        : cheapest);
+                .map(cheapest -> table.isSettled(route) && !shouldReplaceSettledRoute(cheapest) ? route : cheapest);
+    }
+
+    /**
+     * After a forwarder's clock has changed, its offset does not cancel until the reports of both its links are new, so a route
+     * through it can have any cost. A stable route is therefore kept until no earlier report can remain.
+     */
+    private boolean shouldReplaceSettledRoute(Route cheapest) {
+        boolean isCheaper = table.sumSkewedCosts(route) - table.sumSkewedCosts(cheapest) >= MIN_GAIN_MICROS;
+        if (!isCheaper || !cheapest.equals(challenger)) {
+            challenger = isCheaper ? cheapest : null;
+            challengerTicks = 0;
+        }
+        return isCheaper
+                && (table.getState(route) != LinkState.STABLE || challengerTicks >= RelayTimeouts.EXPIRY_TICKS);
     }
 }

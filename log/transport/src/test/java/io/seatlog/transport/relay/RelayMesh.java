@@ -30,6 +30,7 @@ final class RelayMesh {
     final List<Message> deliveredMessages = new ArrayList<>();
     final List<List<Integer>> routeChanges = new ArrayList<>();
     final BitSet pausedReplicas = new BitSet();
+    final long[] clockStepMicros = new long[REPLICA_COUNT];
     BiPredicate<Integer, Integer> isCut = (_, _) -> false;
     IntBinaryOperator extraDelayMillis = (_, _) -> 0;
     int messageIntervalMillis = 10;
@@ -78,7 +79,7 @@ final class RelayMesh {
                 self,
                 REPLICA_COUNT,
                 links,
-                () -> offsetMicros + nowMillis * 1000L,
+                () -> offsetMicros + clockStepMicros[self] + nowMillis * 1000L,
                 route -> routeChanges.add(route.replicas()));
     }
 

@@ -115,6 +115,21 @@ class RoutingTest {
         assertRouteStays(0, 2, 1);
     }
 
+    /** The reports of a replica's inbound and outbound links show its new clock at different times. */
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000_000L, 3_600_000_000L})
+    void clockStepOfAnotherReplicaChangesNoStableRoute(long stepMicros) {
+        mesh.isCut = (sender, receiver) -> sender == 0 && receiver == 3;
+        mesh.advanceTime(8_000);
+        assertThat(mesh.getRoute(0, 3)).containsExactly(0, 1, 3);
+        mesh.routeChanges.clear();
+        for (int step = 0; step < 5; step++) {
+            mesh.clockStepMicros[2] += stepMicros;
+            mesh.advanceTime(8_100);
+        }
+        assertThat(mesh.routeChanges).noneMatch(route -> route.getFirst() == 0 && route.getLast() == 3);
+    }
+
     @Test
     void routeLeavesASlowForwarder() {
         mesh.isCut = (sender, receiver) -> sender + receiver == 1;
