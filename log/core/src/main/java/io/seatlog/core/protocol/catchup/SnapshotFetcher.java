@@ -92,6 +92,9 @@ public final class SnapshotFetcher {
     /** The outstanding requests, in the order of sending. */
     private final SequencedMap<Integer, Long> requestTimes = new LinkedHashMap<>();
 
+    /** The parts that were requested again after a later one. The answer to the first request may still arrive. */
+    private final BitSet overtakenParts = new BitSet();
+
     /** By peer, when its last transfer failed without a local stall. A complete transfer clears it. */
     private final Map<Integer, Long> failureTimes = new TreeMap<>();
 
@@ -452,18 +455,28 @@ public final class SnapshotFetcher {
                 : peer.heartbeat.table().byteCount() / CAPTURE_BYTES_PER_MICRO;
     }
 
-    /** Parts arrive in the order of their requests, so those requested before {@code receivedIndex} are lost. */
+    /**
+     * Parts arrive in the order of their requests, so those requested before {@code receivedIndex} are probably lost. An overtaken
+     * part shows no loss: if it was only late, it would repeat the whole window, and so would each part of that window.
+     */
     private void repeatOvertakenRequests(int receivedIndex) {
+        if (overtakenParts.get(receivedIndex)) {
+            return;
+        }
         long now = clock.getMonotonicMicros();
         requestTimes.entrySet().stream()
                 .takeWhile(request -> request.getKey() != receivedIndex)
                 .filter(request -> now - request.getValue() > PART_TIMEOUT)
                 .map(Map.Entry::getKey)
                 .toList()
-                .forEach(this::requestPart);
+                .forEach(index -> {
+                    requestPart(index);
+                    overtakenParts.set(index);
+                });
     }
 
     private void requestPart(int index) {
+        overtakenParts.clear(index);
         requestTimes.putLast(index, clock.getMonotonicMicros());
         outbox.send(source, new SnapshotRequest(snapshotId, index));
     }
