@@ -218,6 +218,16 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         return new Changes(block, false);
     }
 
+    /** Returns the ends of the pages in {@code (afterMicros, throughMicros]} of the next segment, or none. It may read a file. */
+    public long[] listPageEnds(long afterMicros, long throughMicros) {
+        FeedStore store = writer.getStore();
+        // After a restart, the disk can be ahead of the replay of the log.
+        long maxMicros = Math.min(throughMicros, recent.getHeadMicros());
+        return store == null || afterMicros >= maxMicros
+                ? new long[0]
+                : store.getSegmentMap().listPageEnds(afterMicros, maxMicros);
+    }
+
     /** Whether the directory has been read. */
     boolean isOpen() {
         return writer.getStore() != null;

@@ -147,6 +147,10 @@ final class Segment {
         }
     }
 
+    long[] readPageBounds() throws IOException {
+        return index.readPageTable().ranks();
+    }
+
     /** Returns the range of the page that has {@code rankMicros}. */
     Range<Long> findPageRange(long rankMicros) throws IOException {
         PageTable table = index.readPageTable();

@@ -1,5 +1,6 @@
 package io.seatlog.feed;
 
+import java.util.Arrays;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
@@ -71,6 +72,20 @@ public final class SegmentMap {
         } catch (IOException exception) {
             handleReadFailure(entry.getValue(), rankMicros, exception);
             return null;
+        }
+    }
+
+    long[] listPageEnds(long afterMicros, long throughMicros) {
+        Map.Entry<Range<Long>, Segment> entry = findSegment(afterMicros + 1);
+        try {
+            return entry == null
+                    ? new long[0]
+                    : Arrays.stream(entry.getValue().readPageBounds())
+                            .filter(rank -> rank > afterMicros && rank <= throughMicros && entry.getKey().contains(rank))
+                            .toArray();
+        } catch (IOException _) {
+            // readPage reports it.
+            return new long[0];
         }
     }
 

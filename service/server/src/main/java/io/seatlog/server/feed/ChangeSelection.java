@@ -58,6 +58,10 @@ final class ChangeSelection {
         return values.stream().mapToLong(Number::longValue).sorted().toArray();
     }
 
+    boolean selectsAll() {
+        return sortedEvents.length == 0 && sortedSeats.length == 0;
+    }
+
     /** Every selected successful change has one of these terms. Empty if all changes are selected. */
     long[] listTerms() {
         if (sortedEvents.length == 0) {

@@ -90,9 +90,15 @@ final class FeedQueries {
     /** See {@link FeedReader#pollBatch}. */
     @Nullable
     ChangeBatch pollBatch(FeedReader reader, int maxCommandCount) throws StatusException {
+        return pollBatch(reader, () -> reader.pollBatch(maxCommandCount));
+    }
+
+    /** @param source returns the batches of {@code reader} */
+    @Nullable
+    ChangeBatch pollBatch(FeedReader reader, FeedStreams.Source<ChangeBatch.Builder> source) throws StatusException {
         checkAvailable();
         try {
-            ChangeBatch.Builder batch = reader.pollBatch(maxCommandCount);
+            ChangeBatch.Builder batch = source.pollMessage();
             return batch == null ? null : addStaleness(batch);
         } catch (StatusException exception) {
             if (exception.getStatus().getCode() == Status.Code.OUT_OF_RANGE && !reader.needsFailedCommands()) {

@@ -1,5 +1,8 @@
 package io.seatlog.server.feed;
 
+import java.util.ArrayList;
+import java.util.List;
+import static com.google.common.base.Preconditions.checkState;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.api.ChangeBatch;
@@ -33,6 +36,7 @@ final class FeedReader {
 
     private final ChangeFeed feed;
     private final CursorCodec cursors;
+    private final WatchRequest request;
     private final ChangeSelection selection;
     private final ForwardScan scan;
     private final FailedCommands failedCommands;
@@ -43,6 +47,7 @@ final class FeedReader {
     private final Deque<ExpiryNotice> notices = new ArrayDeque<>();
 
     private long noticedMicros;
+    private long endMicros = Long.MAX_VALUE;
     private boolean isReplaying;
     /** The last cursor that was returned. */
     private long returnedMicros;
@@ -64,6 +69,7 @@ final class FeedReader {
             throws InvalidInputException {
         this.feed = feed;
         this.cursors = cursors;
+        this.request = request;
         selection = new ChangeSelection(request.getFilter());
         failedCommands = request.getFailedCommands();
         scan = new ForwardScan(feed, selection.listTerms(), failedCommands != FailedCommands.FAILED_COMMANDS_NONE);
@@ -82,6 +88,52 @@ final class FeedReader {
 
     boolean needsFailedCommands() {
         return failedCommands == FailedCommands.FAILED_COMMANDS_ALL;
+    }
+
+    long getCompleteMicros() {
+        return completeMicros;
+    }
+
+    /**
+     * Returns the ends of some stored pages after {@code afterMicros} that other readers can encode for this one. There are none
+     * within a block, for a filter, which skips pages, for notices, and where failed commands make a page's size unbounded.
+     */
+    long[] listPageEnds(long afterMicros) {
+        if (changes != null || isContinuing || maxTtlMillis != 0 || !selection.selectsAll() || needsFailedCommands()) {
+            return new long[0];
+        }
+        return feed.listPageEnds(
+                afterMicros,
+                failedCommands == FailedCommands.FAILED_COMMANDS_NONE ? Long.MAX_VALUE : feed.getRecentFloorMicros());
+    }
+
+    /** Returns an independent reader for {@link #readRange}. */
+    FeedReader createRangeReader(long afterMicros, long throughMicros) {
+        try {
+            var reader = new FeedReader(feed, trackers, cursors, request, afterMicros);
+            reader.endMicros = throughMicros;
+            return reader;
+        } catch (InvalidInputException exception) {
+            throw new IllegalStateException("the request was valid before", exception);
+        }
+    }
+
+    /** Returns at least one batch. The last has the cursor of the range's end. */
+    List<ChangeBatch.Builder> readRange() throws StatusException {
+        List<ChangeBatch.Builder> batches = new ArrayList<>();
+        while (returnedMicros < endMicros) {
+            ChangeBatch.Builder batch = pollBatch(Integer.MAX_VALUE);
+            checkState(batch != null || completeMicros == endMicros, "the feed ends before the rank %s", endMicros);
+            batches.add(batch != null ? batch : createCursorBatch());
+        }
+        return batches;
+    }
+
+    /** Continues after a page of {@link #listPageEnds}, whose batches another reader has returned. */
+    void skipThrough(long throughMicros) {
+        completeMicros = throughMicros;
+        returnedMicros = throughMicros;
+        hasOmittedFailures = false;
     }
 
     /** Returns a batch that has only the cursor. Requires that the last batch had one. */
@@ -150,7 +202,7 @@ final class FeedReader {
     /** Returns false at the head of the feed, and during a replay. */
     private boolean loadBlock() throws StatusException {
         ChangeFeed.Changes next = readChanges();
-        ChangeBlock block = next.block().selectRange(0, noticedMicros);
+        ChangeBlock block = next.block().selectRange(0, Math.min(noticedMicros, endMicros));
         if (block.throughMicros() == completeMicros) {
             return false;
         }

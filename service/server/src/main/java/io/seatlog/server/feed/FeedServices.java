@@ -1,5 +1,6 @@
 package io.seatlog.server.feed;
 
+import java.util.concurrent.LinkedBlockingQueue;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.feed.ChangeFeed;
@@ -27,6 +28,7 @@ public final class FeedServices implements AutoCloseable {
 
     private static final int MIN_HEAP_BYTES_PER_RETAINED_BYTE = 8;
     private static final int THREAD_COUNT = 4;
+    private static final int PAGE_THREAD_COUNT = 2;
     /** A stream must also end when its host becomes unavailable, which does not advance the feed. */
     private static final long WAKE_INTERVAL_MILLIS = 200;
 
@@ -38,6 +40,16 @@ public final class FeedServices implements AutoCloseable {
             THREAD_COUNT,
             Thread.ofPlatform().daemon().name("feed-reader-", 0).factory(),
             new ThreadPoolExecutor.DiscardPolicy());
+    /** Apart from {@link #executor}, so that no read replica's block waits behind the pages of a consumer. */
+    private final ThreadPoolExecutor pageEncoders = new ThreadPoolExecutor(
+            PAGE_THREAD_COUNT,
+            PAGE_THREAD_COUNT,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("feed-encoder-", 0).factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+
     private final QueryRunner runner = new QueryRunner(executor);
     private final FeedStreams consumerStreams = new FeedStreams(executor);
     private final FeedStreams replicaStreams = new FeedStreams(executor);
@@ -73,7 +85,7 @@ public final class FeedServices implements AutoCloseable {
     public List<GrpcService> listServices() {
         Access access = Access.allowScopes(Scope.FEED);
         return List.of(
-                GrpcService.create(new ChangeFeedService(queries, consumerStreams), access),
+                GrpcService.create(new ChangeFeedService(queries, consumerStreams, pageEncoders), access),
                 GrpcService.create(ownershipService, access),
                 GrpcService.create(
                         new FeedReplicationService(clusterId, queries, replicaStreams),
@@ -122,5 +134,6 @@ public final class FeedServices implements AutoCloseable {
         queries.stopServing();
         wakeStreams();
         executor.shutdown();
+        pageEncoders.shutdown();
     }
 }

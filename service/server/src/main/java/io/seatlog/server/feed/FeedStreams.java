@@ -25,6 +25,9 @@ final class FeedStreams {
         /** Returns null if there is nothing new. An exception with the code OK ends the stream normally. */
         @Nullable
         T pollMessage() throws StatusException;
+
+        /** Runs at least once after the stream has ended, and never during {@link #pollMessage}. */
+        default void closeSource() {}
     }
 
     private final Executor executor;
@@ -82,8 +85,12 @@ final class FeedStreams {
 
         private void runTurn() {
             int handledCount = requestCount.get();
+            if (!streams.contains(this)) {
+                source.closeSource();
+                return;
+            }
             // A call that ends frees its permit, so it must not end with much unsent.
-            boolean hasSent = streams.contains(this) && call.isReady() && sendMessage();
+            boolean hasSent = call.isReady() && sendMessage();
             if (hasSent || requestCount.addAndGet(-handledCount) > 0) {
                 executor.execute(this::runTurn);
             }
@@ -117,6 +124,7 @@ final class FeedStreams {
         void releaseStream() {
             streams.remove(this);
             permit.releasePermit();
+            requestTurn();
         }
     }
 }
