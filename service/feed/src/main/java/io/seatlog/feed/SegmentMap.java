@@ -1,6 +1,5 @@
 package io.seatlog.feed;
 
-import java.util.Arrays;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,7 +81,9 @@ public final class SegmentMap {
             return entry == null
                     ? new long[0]
                     : Arrays.stream(entry.getValue().readPageBounds())
-                            .filter(rank -> rank > afterMicros && rank <= throughMicros && entry.getKey().contains(rank))
+                            .filter(rank -> rank > afterMicros
+                                    && rank <= throughMicros
+                                    && entry.getKey().contains(rank))
                             .toArray();
         } catch (IOException _) {
             // readPage reports it.

@@ -3,6 +3,7 @@ package io.seatlog.reader;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.seatlog.reader.BlockStream.SILENCE_TIMEOUT;
 
+import com.google.common.cache.CacheBuilder;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -23,10 +24,12 @@ import io.seatlog.server.metrics.MetricsExporter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +41,10 @@ final class FeedFollower {
     /** An age above this value that does not fall within this time ends the stream, if the source is the slower side. */
     private static final Duration MAX_LAG = Duration.ofSeconds(2);
 
-    /** The nearest voter may be back after a failover. */
-    private static final Duration RESELECTION_INTERVAL = Duration.ofMinutes(5);
+    private static final Duration RESELECTION_INTERVAL = Duration.ofMillis(250);
+
+    /** A voter can answer polls and yet fail to deliver a stream, as on a slow link. */
+    private static final Duration FAILURE_PENALTY = Duration.ofMinutes(1);
 
     /** A voter sends one backup at a time, and a distant one sends it several times more slowly. */
     private static final Duration MAX_BUSY_WAIT = Duration.ofMinutes(2);
@@ -56,6 +61,10 @@ final class FeedFollower {
     private final VoterPoller voters;
     private final CredentialSource credentials;
     private final Set<String> failedNames = new HashSet<>();
+    private final Set<String> penalizedNames = Collections.newSetFromMap(CacheBuilder.newBuilder()
+            .expireAfterWrite(FAILURE_PENALTY)
+            .<String, Boolean>build()
+            .asMap());
     private final @Nullable Endpoint upstreamReader;
     private final ChangeVerifier verifier;
     private final BackupCache backups;
@@ -78,6 +87,7 @@ final class FeedFollower {
     private long busyStartNanos;
     private long horizonMicros;
     private String sourceName = "";
+    private @Nullable Connection betterVoter;
     private boolean hasUpstreamFailed;
     private Duration retryDelay = MIN_RETRY_DELAY;
     private @Nullable String lastProblem;
@@ -146,14 +156,14 @@ final class FeedFollower {
             hasUpstreamFailed = true;
             sourceName = upstreamReader.host() + ":" + upstreamReader.port();
             try (var reader = Connection.create(sourceName, upstreamReader, credentials.loadCredentials())) {
-                followFeed(reader, RESELECTION_INTERVAL, false);
+                followFeed(reader, () -> false, false);
             }
-            hasUpstreamFailed = false;
             return;
         }
         hasUpstreamFailed = false;
         sourceName = "the voters";
-        Connection voter = voters.awaitNearestVoter(failedNames);
+        Connection voter = betterVoter != null ? betterVoter : voters.awaitNearestVoter(failedNames);
+        betterVoter = null;
         sourceName = voter.name();
         directory.requireSupportedVersion();
         if (!failedNames.add(sourceName)) {
@@ -180,7 +190,28 @@ final class FeedFollower {
                 return;
             }
         }
-        followFeed(voter, upstreamReader == null ? RESELECTION_INTERVAL : UPSTREAM_RETRY_INTERVAL, true);
+        followVoter(voter);
+    }
+
+    private void followVoter(Connection voter) throws IOException, StatusException, InterruptedException {
+        long startNanos = System.nanoTime();
+        try {
+            followFeed(
+                    voter,
+                    () -> upstreamReader == null
+                            ? selectBetterVoter()
+                            : System.nanoTime() - startNanos > UPSTREAM_RETRY_INTERVAL.toNanos(),
+                    true);
+        } catch (IOException | StatusException exception) {
+            penalizedNames.add(voter.name());
+            throw exception;
+        }
+        failedNames.remove(voter.name());
+    }
+
+    private boolean selectBetterVoter() {
+        betterVoter = voters.findBetterVoter(sourceName, penalizedNames).orElse(null);
+        return betterVoter != null;
     }
 
     /** Lets the next attempt use this voter again, unless another is about as near. */
@@ -229,8 +260,8 @@ final class FeedFollower {
         LOG.info("Loaded a backup of {} parts from {}", parts.size(), voter.name());
     }
 
-    /** Returns after {@code duration}, when it is time to select a source again. */
-    private void followFeed(Connection source, Duration duration, boolean isVoter)
+    /** Returns once {@code shouldChangeSource} is true. */
+    private void followFeed(Connection source, BooleanSupplier shouldChangeSource, boolean isVoter)
             throws IOException, StatusException, InterruptedException {
         StateReplayer state = Objects.requireNonNull(replayer);
         long startNanos = System.nanoTime();
@@ -238,6 +269,7 @@ final class FeedFollower {
                 .readFeedBlocks(ReadFeedBlocksRequest.newBuilder()
                         .setClusterId(config.clusterId().toString())
                         .setAfterMicros(state.getCursorMicros())
+                        .setCompress(voters.isDistant(source.name()))
                         .build());
         try (var blocks = new BlockStream(call, state)) {
             BlockStream.Item first = blocks.takeBlock();
@@ -246,7 +278,7 @@ final class FeedFollower {
             }
             LOG.info("Following {}", source.name());
             clock.setSourceName(source.name());
-            applyBlocks(state, first, blocks, startNanos + duration.toNanos());
+            applyBlocks(state, first, blocks, shouldChangeSource);
         } catch (StatusException exception) {
             if (isVoter && exception.getStatus().getCode() == Status.Code.OUT_OF_RANGE) {
                 discardState();
@@ -255,11 +287,13 @@ final class FeedFollower {
         }
     }
 
-    private void applyBlocks(StateReplayer state, BlockStream.Item first, BlockStream blocks, long endNanos)
+    private void applyBlocks(
+            StateReplayer state, BlockStream.Item first, BlockStream blocks, BooleanSupplier shouldChangeSource)
             throws IOException, StatusException, InterruptedException {
         long checkNanos = System.nanoTime();
         long checkedAgeMillis = measureAgeMillis(state);
-        for (BlockStream.Item item = first; System.nanoTime() - endNanos < 0; item = blocks.takeBlock()) {
+        long selectionNanos = checkNanos;
+        for (BlockStream.Item item = first; ; item = blocks.takeBlock()) {
             clock.addClusterTime(item.clusterMicros());
             directory.requireSupportedVersion();
             inventory.getSeats().growSeats(directory.getSeatCount());
@@ -278,6 +312,12 @@ final class FeedFollower {
                 failedNames.clear();
                 retryDelay = MIN_RETRY_DELAY;
                 reportProblem(null);
+            }
+            if (System.nanoTime() - selectionNanos > RESELECTION_INTERVAL.toNanos()) {
+                if (shouldChangeSource.getAsBoolean()) {
+                    return;
+                }
+                selectionNanos = System.nanoTime();
             }
         }
     }

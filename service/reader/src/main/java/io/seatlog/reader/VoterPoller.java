@@ -7,6 +7,7 @@ import io.grpc.StatusException;
 import io.seatlog.api.members.EpochStatus;
 import io.seatlog.api.members.GetEpochRequest;
 import io.seatlog.api.members.MembersGrpc;
+import io.seatlog.api.readers.FeedDigests;
 import io.seatlog.api.readers.GetFeedDigestsRequest;
 import io.seatlog.api.readers.ReaderStatus;
 import io.seatlog.api.readers.ReadersGrpc;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a connection to every voter, and asks for its digests and its epoch, on a thread per voter. So it also knows which
- * voter is the nearest. Thread-safe.
+ * voter is the nearest, and which lags. Thread-safe.
  */
 final class VoterPoller implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
@@ -49,7 +50,16 @@ final class VoterPoller implements AutoCloseable {
     private static final int MAX_TIMEOUTS_PER_CONNECTION = 3;
 
     /** @param connection null unless the voter serves; {@code description} then says why */
-    private record Contact(@Nullable Connection connection, long roundTripNanos, String description) {}
+    private record Contact(
+            @Nullable Connection connection, VoterSamples samples, boolean hasAnswered, String description) {
+        static Contact createFailed(String description) {
+            return new Contact(null, new VoterSamples(0), false, description);
+        }
+
+        long getRoundTripNanos() {
+            return samples.getRoundTripNanos();
+        }
+    }
 
     private final VoterDirectory directory;
     private final ChangeVerifier verifier;
@@ -98,7 +108,7 @@ final class VoterPoller implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + CALL_TIMEOUT.toNanos();
         while (deadlineNanos - System.nanoTime() > 0) {
             Optional<Connection> nearest = contacts.values().stream()
-                    .sorted(Comparator.comparingLong(Contact::roundTripNanos))
+                    .sorted(Comparator.comparingLong(Contact::getRoundTripNanos))
                     .flatMap(contact -> Stream.ofNullable(contact.connection))
                     .min(Comparator.comparing(connection -> avoidedNames.contains(connection.name())));
             if (nearest.isPresent()) {
@@ -119,12 +129,39 @@ final class VoterPoller implements AutoCloseable {
         long ownNanos = 0;
         for (Contact contact : contacts.values()) {
             if (contact.connection != null && contact.connection.name().equals(name)) {
-                ownNanos = contact.roundTripNanos;
+                ownNanos = contact.getRoundTripNanos();
             } else if (contact.connection != null && !avoidedNames.contains(contact.connection.name())) {
-                nearestNanos = Math.min(nearestNanos, contact.roundTripNanos);
+                nearestNanos = Math.min(nearestNanos, contact.getRoundTripNanos());
             }
         }
         return nearestNanos <= ownNanos + MAX_NEIGHBOR_DISTANCE.toNanos();
+    }
+
+    /** Returns the serving voter whose changes would arrive clearly sooner than those of the voter {@code name}, if any. */
+    synchronized Optional<Connection> findBetterVoter(String name, Set<String> avoidedNames) {
+        long nowNanos = System.nanoTime();
+        return findContact(name)
+                .flatMap(current -> contacts.values().stream()
+                        .filter(contact ->
+                                contact.connection != null && !avoidedNames.contains(contact.connection.name()))
+                        .filter(contact -> contact.samples.isBetterThan(current.samples, nowNanos))
+                        .min(Comparator.comparingLong(
+                                contact -> contact.samples.summarizeCosts().getMax()))
+                        .map(Contact::connection));
+    }
+
+    /** Whether the voter {@code name} is in another region. */
+    synchronized boolean isDistant(String name) {
+        return findContact(name)
+                .filter(contact -> contact.getRoundTripNanos() > MAX_NEIGHBOR_DISTANCE.toNanos())
+                .isPresent();
+    }
+
+    private Optional<Contact> findContact(String name) {
+        return contacts.entrySet().stream()
+                .filter(entry -> entry.getKey().name().equals(name))
+                .map(Map.Entry::getValue)
+                .findAny();
     }
 
     private synchronized void setContact(ReplicaConfig voter, Contact contact) {
@@ -141,7 +178,7 @@ final class VoterPoller implements AutoCloseable {
                 try (var connection = Connection.create(voter.name(), endpoint, credentials.loadCredentials())) {
                     pollUntilFailure(voter, connection);
                 } catch (IOException | RuntimeException exception) {
-                    setContact(voter, new Contact(null, 0, exception.toString()));
+                    setContact(voter, Contact.createFailed(exception.toString()));
                 }
                 Thread.sleep(RECONNECT_DELAY);
             }
@@ -156,8 +193,7 @@ final class VoterPoller implements AutoCloseable {
                 fetchEpoch(voter, connection);
                 timeoutCount = 0;
                 for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < EPOCH_INTERVAL.toNanos(); ) {
-                    if (!fetchDigests(
-                            voter.name(), connection.channel(), verifier.awaitQuery(voter.name(), EPOCH_INTERVAL))) {
+                    if (!fetchDigests(voter, connection.channel(), verifier.awaitQuery(voter.name(), EPOCH_INTERVAL))) {
                         Thread.sleep(REPEAT_DELAY);
                     }
                 }
@@ -166,8 +202,8 @@ final class VoterPoller implements AutoCloseable {
                 boolean isTimeout = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
                 setContact(
                         voter,
-                        new Contact(
-                                null, 0, isTimeout ? "no answer" : status.getCode() + " " + status.getDescription()));
+                        Contact.createFailed(
+                                isTimeout ? "no answer" : status.getCode() + " " + status.getDescription()));
                 if (ClientCredentials.isCredentialFailure(status)) {
                     onAccessDenied.run();
                 }
@@ -186,27 +222,47 @@ final class VoterPoller implements AutoCloseable {
         long roundTripNanos = System.nanoTime() - startNanos;
         // The follower must know the cluster version before it uses this voter.
         directory.addEpoch(status.getEpoch());
-        setContact(voter, new Contact(isServing ? connection : null, roundTripNanos, status.getState()));
+        recordAnswer(voter, isServing ? connection : null, roundTripNanos, status.getState());
+    }
+
+    private synchronized void recordAnswer(
+            ReplicaConfig voter, @Nullable Connection connection, long roundTripNanos, String state) {
+        Contact previous = contacts.get(voter);
+        VoterSamples samples;
+        if (previous != null && previous.hasAnswered) {
+            samples = previous.samples;
+            samples.addRoundTrip(roundTripNanos);
+        } else {
+            samples = new VoterSamples(roundTripNanos);
+        }
+        setContact(voter, new Contact(connection, samples, true, state));
+    }
+
+    private synchronized void recordHead(ReplicaConfig voter, long headMicros) {
+        Contact contact = contacts.get(voter);
+        if (contact != null) {
+            contact.samples.addHead(headMicros, System.nanoTime());
+        }
     }
 
     /** Returns whether the voter had any. */
-    private boolean fetchDigests(String voter, ManagedChannel channel, ChangeVerifier.Query query)
+    private boolean fetchDigests(ReplicaConfig voter, ManagedChannel channel, ChangeVerifier.Query query)
             throws StatusException {
         try {
-            List<Long> digests = ReadersGrpc.newBlockingV2Stub(channel)
+            FeedDigests response = ReadersGrpc.newBlockingV2Stub(channel)
                     .withDeadlineAfter(CALL_TIMEOUT)
                     .getFeedDigests(GetFeedDigestsRequest.newBuilder()
                             .addAllBoundsMicros(query.listBoundsMicros())
                             .setReader(getStatus.get())
-                            .build())
-                    .getDigestsList();
-            verifier.addDigests(voter, query, digests);
-            return !digests.isEmpty();
+                            .build());
+            recordHead(voter, response.getHeadMicros());
+            verifier.addDigests(voter.name(), query, response.getDigestsList());
+            return response.getDigestsCount() > 0;
         } catch (StatusException exception) {
             if (exception.getStatus().getCode() != Status.Code.OUT_OF_RANGE) {
                 throw exception;
             }
-            verifier.addExpiry(voter, query);
+            verifier.addExpiry(voter.name(), query);
             return true;
         }
     }

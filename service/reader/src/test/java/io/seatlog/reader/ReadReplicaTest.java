@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.seatlog.api.CatalogResponse;
+import io.seatlog.api.ReadFeedBlocksRequest;
 import io.seatlog.api.Seat;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.client.CatalogBatchClient;
@@ -300,6 +301,30 @@ class ReadReplicaTest {
                 cluster.awaitLoadCount(reader, 1);
 
                 assertThat(distant.downloadCount).hasValue(0);
+            }
+        }
+    }
+
+    @Test
+    void readerLeavesADistantVoterOnceANearOneServes() throws Exception {
+        try (var near = new VoterProxy(cluster.config.getReplica("a"));
+                var distant = new VoterProxy(cluster.config.getReplica("b"));
+                var stopping = new VoterProxy(cluster.config.getReplica("c"))) {
+            near.state = "STARTING";
+            stopping.state = "STOPPING";
+            distant.roundTrip = Duration.ofMillis(400);
+            try (ReadReplica reader = cluster.startReader("returning", near, distant, stopping)) {
+                int port = reader.getHttpPort();
+                cluster.awaitStatusCode(port, "/health/ready", 200);
+                cluster.sellSeat(cluster.config.getReplica("a").httpPort(), 700);
+                cluster.awaitSale(port, 700);
+                assertThat(distant.streamRequests).isNotEmpty().allMatch(ReadFeedBlocksRequest::getCompress);
+
+                near.state = "SERVING";
+                cluster.awaitResponse(port, "/health/ready", _ -> !near.streamRequests.isEmpty());
+                cluster.sellSeat(cluster.config.getReplica("a").httpPort(), 701);
+                cluster.awaitSale(port, 701);
+                cluster.awaitLoadCount(reader, 1);
             }
         }
     }

@@ -39,6 +39,8 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,9 @@ final class VoterProxy implements AutoCloseable {
     final AtomicReference<Status> feedFailure = new AtomicReference<>(Status.OK);
 
     final AtomicInteger downloadCount = new AtomicInteger();
+
+    /** The requests of the streams that follow the head. */
+    final Queue<ReadFeedBlocksRequest> streamRequests = new ConcurrentLinkedQueue<>();
 
     /** Refuses downloads, like a voter that is sending another backup. */
     volatile boolean isBusy;
@@ -124,6 +129,9 @@ final class VoterProxy implements AutoCloseable {
 
         @Override
         public void readFeedBlocks(ReadFeedBlocksRequest request, StreamObserver<FeedBlock> responses) {
+            if (!request.hasThroughMicros()) {
+                streamRequests.add(request);
+            }
             FeedReplicationGrpc.newStub(channel).readFeedBlocks(request, new StreamObserver<>() {
                 @Override
                 public void onNext(FeedBlock block) {

@@ -29,7 +29,10 @@ final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase {
     @Override
     public void watch(WatchRequest request, StreamObserver<ChangeBatch> responses) {
         try {
-            streams.startStream(responses, new BatchSource(queries.openReader(request), request.getCursor().isEmpty()));
+            streams.startStream(
+                    responses,
+                    new BatchSource(
+                            queries.openReader(request), request.getCursor().isEmpty()));
         } catch (InvalidInputException exception) {
             responses.onError(exception.createGrpcError());
         } catch (StatusException exception) {

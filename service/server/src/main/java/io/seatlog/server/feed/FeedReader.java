@@ -1,8 +1,7 @@
 package io.seatlog.server.feed;
 
-import java.util.ArrayList;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
+
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.api.ChangeBatch;
@@ -18,7 +17,9 @@ import io.seatlog.feed.MissingChangesException;
 import io.seatlog.server.submission.InvalidInputException;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the feed after one consumer's cursor into batches. It may read files, and is not thread-safe. */

@@ -75,9 +75,11 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
 
     private final class BlockSource implements FeedStreams.Source<FeedBlock> {
         private final long throughMicros;
+        private final boolean compresses;
         private long cursorMicros;
 
         BlockSource(ReadFeedBlocksRequest request) {
+            compresses = request.getCompress();
             cursorMicros = request.getAfterMicros();
             throughMicros = request.hasThroughMicros() ? request.getThroughMicros() : Long.MAX_VALUE;
         }
@@ -98,8 +100,8 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
             if (block.throughMicros() == cursorMicros) {
                 return null;
             }
-            // The replica's CPU time limits the streams that follow the head, and the network a copy of the history.
-            byte[] bytes = cursorMicros >= queries.feed.getRecentFloorMicros()
+            // The replica's CPU time limits a near reader's stream, and the network any other.
+            byte[] bytes = !compresses && cursorMicros >= queries.feed.getRecentFloorMicros()
                     ? BlockCodec.encodeBlock(block.selectStoredPart())
                     : BlockCodec.compressBlock(block.selectStoredPart());
             cursorMicros = block.throughMicros();

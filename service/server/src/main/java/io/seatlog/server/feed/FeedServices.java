@@ -1,6 +1,5 @@
 package io.seatlog.server.feed;
 
-import java.util.concurrent.LinkedBlockingQueue;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.feed.ChangeFeed;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;

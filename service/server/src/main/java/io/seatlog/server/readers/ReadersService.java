@@ -136,7 +136,7 @@ public final class ReadersService extends ReadersGrpc.ReadersImplBase implements
                 break;
             }
         }
-        return response.build();
+        return response.setHeadMicros(feed.getHeadMicros()).build();
     }
 
     private long hashRange(Range<Long> range, Context call) throws MissingChangesException, StatusException {
