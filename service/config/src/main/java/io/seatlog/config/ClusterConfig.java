@@ -168,10 +168,6 @@ public record ClusterConfig(
         return thresholds.maxFailures();
     }
 
-    public int getMaxFastPathFailures() {
-        return thresholds.maxFastPathFailures();
-    }
-
     public long getEpochNumber() {
         return epoch.map(EpochConfig::number).orElse(1L);
     }
