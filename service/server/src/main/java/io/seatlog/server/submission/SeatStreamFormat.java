@@ -4,16 +4,16 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.Operation;
-import io.seatlog.seats.SeatCommands;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.seatlog.command.BatchBuilder;
+import io.seatlog.seats.SeatCommands;
 import io.seatlog.server.access.Caller;
 import io.seatlog.server.access.Scope;
 import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The columns of a {@link CommandBatch}: commands on numbered seats. Protobuf's parser would copy each column several times. */
 public final class SeatStreamFormat implements StreamFormat {

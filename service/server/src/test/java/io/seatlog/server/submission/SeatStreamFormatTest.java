@@ -47,7 +47,8 @@ class SeatStreamFormatTest {
 
         Batch batch = encodeCommands(message);
 
-        assertThat(batch).isEqualTo(encodeCommands(CommandBatch.parseFrom(message).toByteArray()));
+        assertThat(batch)
+                .isEqualTo(encodeCommands(CommandBatch.parseFrom(message).toByteArray()));
         assertThat(batch)
                 .isEqualTo(Batch.concatenate(List.of(encodeAlone(HOLD), encodeAlone(RELEASE), encodeAlone(HOLD))));
     }
