@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a {@link CommandBatch}: commands on numbered seats. Protobuf's parser would copy each column several times. */
@@ -29,7 +28,6 @@ public final class SeatStreamFormat implements StreamFormat {
     private final VarintColumn ttls = new VarintColumn();
     private final List<VarintColumn> columns = List.of(operations, seatCounts, seats, owners, ttls);
     private final int[] commandSeats = new int[SeatCommands.MAX_SEATS_PER_COMMAND];
-    private final IntUnaryOperator getCommandSeat = index -> commandSeats[index];
 
     public SeatStreamFormat(IntSupplier getInventorySize) {
         encoder = new CommandEncoder(getInventorySize);
@@ -94,7 +92,14 @@ public final class SeatStreamFormat implements StreamFormat {
         Operation operation = Objects.requireNonNullElse(Operation.forNumber(operationNumber), Operation.UNRECOGNIZED);
         StreamFormat.checkScope(caller, Scope.getRequiredScope(operation));
         encoder.addCommand(
-                batch, requestIdHigh, requestIdLow, operationNumber, getCommandSeat, seatCount, owner, ttlMillis);
+                batch,
+                requestIdHigh,
+                requestIdLow,
+                operationNumber,
+                index -> commandSeats[index],
+                seatCount,
+                owner,
+                ttlMillis);
     }
 
     @Override
