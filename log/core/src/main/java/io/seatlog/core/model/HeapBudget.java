@@ -49,6 +49,9 @@ public record HeapBudget(
 
     private static final long MAX_RETENTION_BYTES = 256L << 20;
 
+    /** Covers 30 s at 600,000 commands/s on events and carts. */
+    private static final int LAGGARD_RETENTION_FACTOR = 4;
+
     /** Leaves 3 GiB beside the reserves. */
     private static final long MAX_INSTANCE_BYTES = (3L << 30) * 6 / 5;
 
@@ -166,6 +169,13 @@ public record HeapBudget(
                 MAX_SAVED_TABLE_BYTES,
                 maxResultBytes,
                 new StoredLimits(storedTableBytes, stateBytes + storedTableBytes));
+    }
+
+    /** Returns what replaces {@link #retentionBytes} while a peer lacks the oldest instances. It leaves room for unexecuted ones. */
+    public long getLaggardRetentionBytes() {
+        return Math.max(
+                retentionBytes,
+                Math.min(LongMath.saturatedMultiply(retentionBytes, LAGGARD_RETENTION_FACTOR), maxStoreBytes / 4 * 3));
     }
 
     /** Returns a further reserve, only for the instances that were open when a quorum was lost. */

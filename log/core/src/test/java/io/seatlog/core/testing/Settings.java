@@ -62,6 +62,11 @@ public final class Settings {
         return this;
     }
 
+    public Settings setRetentionBytes(long byteCount) {
+        retentionBytes = byteCount;
+        return this;
+    }
+
     public Settings setMaxStoreBytes(long byteCount) {
         maxStoreBytes = byteCount;
         return this;

@@ -174,8 +174,10 @@ public final class Compaction {
         long limit = watermark - Proposal.STALENESS_BOUND_MICROS;
         long pinnedLimit = snapshotSender.findPinnedWatermark(limit) - Proposal.STALENESS_BOUND_MICROS;
         long pullLimit = pullRetention.updateLimit(limit, store.getTruncatedThrough());
-        truncateOldest(
-                Math.min(pullLimit, pinnedLimit), config.heap().retentionBytes(), watermark - Timeouts.RETENTION);
+        long unpinnedLimit = Math.min(pullLimit, pinnedLimit);
+        long laggardLimit = pullRetention.findLaggardLimit(limit, store.getTruncatedThrough());
+        truncateOldest(Math.min(unpinnedLimit, laggardLimit), config.heap().retentionBytes(), 0);
+        truncateOldest(unpinnedLimit, config.heap().getLaggardRetentionBytes(), watermark - Timeouts.RETENTION);
         // A peer that needs more than this must start again with a newer snapshot.
         truncateOldest(limit, config.heap().maxStoreBytes(), 0);
     }

@@ -4,6 +4,7 @@ import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.liveness.Peer;
 import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -15,6 +16,9 @@ final class PullRetention {
     private record Sample(long monotonicMicros, long limit) {}
 
     private static final long SAMPLE_INTERVAL = 100_000;
+
+    /** A restart forgets the announcements that were not logged. */
+    private static final long RESTART_MARGIN_MICROS = 2 * InstanceStore.UNUSED_LOGGING_STEP_MICROS;
 
     private final FailureDetector detector;
     private final ClusterClock clock;
@@ -46,5 +50,20 @@ final class PullRetention {
             }
         }
         return peerLimit;
+    }
+
+    /**
+     * Returns the timestamp above which a silent or lagging peer could still continue without a snapshot, or {@code limit} if there
+     * is no such peer.
+     */
+    long findLaggardLimit(long limit, long truncatedThrough) {
+        long laggardLimit = limit;
+        for (Peer peer : detector.getPeers()) {
+            long watermark = peer.getDecidedWatermark();
+            if (peer.heartbeat != null && watermark >= truncatedThrough && watermark < limit) {
+                laggardLimit = Math.min(laggardLimit, watermark - RESTART_MARGIN_MICROS);
+            }
+        }
+        return laggardLimit;
     }
 }
