@@ -196,19 +196,6 @@ final class CartCells {
         return cells.peekWord(slot, OWNER);
     }
 
-    long peekFirstItem(int slot) {
-        return cells.peekWord(slot, FIRST_ITEM);
-    }
-
-    int peekItemCount(int slot) {
-        return getItemCount(cells.peekWord(slot, STATUS));
-    }
-
-    boolean peekWasSold(int slot) {
-        long state = cells.peekWord(slot, STATUS) & 7;
-        return state == CartState.SOLD.ordinal() || state == CartState.REFUNDED.ordinal();
-    }
-
     long loadCell(int slot) {
         return cells.loadWord(slot, CART_ID);
     }

@@ -195,7 +195,16 @@ final class HeldCharges {
         Index index = indexes.findValue(cart.owner);
         if (index != null) {
             changeIndex(index, cart, 1);
-        } else if (CatalogKeys.hashId(cart.cartId + cart.slot) % SAMPLE_INTERVAL == 0 && hasManyCarts(cart.owner)) {
+        } else {
+            sampleOwner(cart);
+        }
+    }
+
+    /** For one held cart in {@link #SAMPLE_INTERVAL}, gives an owner with many the missing index of all of them. */
+    void sampleOwner(Cart cart) {
+        if (CatalogKeys.hashId(cart.cartId + cart.slot) % SAMPLE_INTERVAL == 0
+                && indexes.findValue(cart.owner) == null
+                && hasManyCarts(cart.owner)) {
             keepIndex(cart.owner);
         }
     }

@@ -3,168 +3,163 @@ package io.seatlog.catalog.state;
 import static io.seatlog.catalog.state.Prefetching.WINDOW_SIZE;
 
 import io.seatlog.catalog.CartState;
-import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.command.CorruptedStateException;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Derives the taken seats and the owners' indexes from the restored carts. For the sold carts, each thread takes only its own events
- * or buckets, which needs no lock. One scan assigns the cells to threads, so that no thread reads the cells of the others.
+ * Derives the taken seats and the owners' indexes from the restored carts. In each round, threads first scan a part of the cells with a
+ * {@link CartPartitioner}, and then apply one partition each, which needs no lock. See journal/restart-at-the-peak.md.
  */
 final class IndexRebuilder {
-    private static final int MAX_THREAD_COUNT = 16;
-    private static final int MIN_SLOTS_PER_THREAD = 50_000;
-    private static final byte NO_THREAD = -1;
+    private static final int MAX_PARTITIONER_COUNT = 16;
+    private static final int MIN_SLOTS_PER_PARTITIONER = 50_000;
+    private static final int PARTITIONS_PER_PARTITIONER = 32;
 
-    /** For a cart with several items. */
-    private static final byte ALL_THREADS = MAX_THREAD_COUNT;
+    /** The partitions then take about 3 bytes per cart. More rounds would load each event more often. */
+    private static final int ROUND_COUNT = 8;
 
-    private final CatalogTables tables;
+    private final EventTable events;
     private final CartStore store;
     private final CartCells cells;
-    private final int threadMask;
-    private final int threadIndex;
     private final Prefetching prefetching = new Prefetching();
+    private final EventPrefetcher eventPrefetcher;
     private final int[] slots = new int[WINDOW_SIZE];
-    private final Cart cart = new Cart();
+    private final int[] roots = new int[WINDOW_SIZE];
+    private long checkSum;
 
-    private IndexRebuilder(CatalogTables tables, int threadCount, int threadIndex) {
-        this.tables = tables;
+    private IndexRebuilder(CatalogTables tables) {
+        events = tables.events;
         store = tables.carts.store;
         cells = store.cells;
-        threadMask = threadCount - 1;
-        this.threadIndex = threadIndex;
+        eventPrefetcher = new EventPrefetcher(events);
     }
 
     static void rebuildIndexes(CatalogTables tables, Lane lane) {
-        int threadCount = Integer.highestOneBit(
-                Math.clamp(tables.carts.store.getLastSlot() / MIN_SLOTS_PER_THREAD, 1, MAX_THREAD_COUNT));
-        byte[] seatThreads = new byte[tables.carts.store.getLastSlot() + 1];
-        byte[] ownerThreads = new byte[seatThreads.length];
-        IntStream.range(0, threadCount)
-                .parallel()
-                .forEach(
-                        index -> new IndexRebuilder(tables, threadCount, index).assignSlots(seatThreads, ownerThreads));
-        int seatedCount = IntStream.range(0, threadCount)
-                .parallel()
-                .map(index ->
-                        new IndexRebuilder(tables, threadCount, index).restoreSoldSeats(lane.occupancy, seatThreads))
-                .sum();
-        int indexedCount = IntStream.range(0, threadCount)
-                .parallel()
-                .map(index -> new IndexRebuilder(tables, threadCount, index).indexSoldCarts(ownerThreads))
-                .sum();
-        if (seatedCount != indexedCount) {
-            throw new CorruptedStateException("the assignment of restored carts to threads");
+        CartStore store = tables.carts.store;
+        long slotCount = store.getLastSlot();
+        int partitionerCount =
+                Integer.highestOneBit(Math.clamp(slotCount / MIN_SLOTS_PER_PARTITIONER, 1, MAX_PARTITIONER_COUNT));
+        int partitionCount = partitionerCount == 1 ? 1 : partitionerCount * PARTITIONS_PER_PARTITIONER;
+        List<CartPartitioner> partitioners = Stream.generate(() -> new CartPartitioner(store, partitionCount))
+                .limit(partitionerCount)
+                .toList();
+        int rangeCount = ROUND_COUNT * partitionerCount;
+        long checkSum = 0;
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            int firstRange = round * partitionerCount;
+            IntStream.range(firstRange, firstRange + partitionerCount)
+                    .parallel()
+                    .forEach(range -> partitioners
+                            .get(range - firstRange)
+                            .scanSlots((int) (1 + slotCount * range / rangeCount), (int)
+                                    (1 + slotCount * (range + 1) / rangeCount)));
+            checkSum += IntStream.range(0, partitionCount)
+                    .parallel()
+                    .mapToLong(partition -> new IndexRebuilder(tables).applyPartition(partitioners, partition))
+                    .sum();
         }
-        new IndexRebuilder(tables, 1, 0).restoreUnsoldCarts(lane, seatThreads);
+        for (CartPartitioner partitioner : partitioners) {
+            checkSum += new IndexRebuilder(tables).restoreUnsoldCarts(lane, partitioner.unsoldSlots);
+            checkSum -= partitioner.checkSum;
+        }
+        if (checkSum != 0) {
+            throw new CorruptedStateException("the partitions of the restored carts");
+        }
     }
 
-    /** Fills this thread's range of both arrays. */
-    private void assignSlots(byte[] seatThreads, byte[] ownerThreads) {
-        int rangeSize = Math.ceilDiv(cells.getLastSlot(), threadMask + 1);
-        int endSlot = Math.min(seatThreads.length, 1 + (threadIndex + 1) * rangeSize);
-        for (int slot = 1 + threadIndex * rangeSize; slot < endSlot; slot++) {
-            if (cells.peekWasSold(slot)) {
-                seatThreads[slot] = cells.peekItemCount(slot) > 1
-                        ? ALL_THREADS
-                        : (byte) selectEventThread(cells.peekFirstItem(slot));
-                ownerThreads[slot] = (byte) selectOwnerThread(slot);
-            } else {
-                seatThreads[slot] = NO_THREAD;
-                ownerThreads[slot] = NO_THREAD;
+    /** Empties the partition, and returns the sum of its values. */
+    private long applyPartition(List<CartPartitioner> partitioners, int partition) {
+        partitioners.forEach(partitioner -> takeSeats(partitioner.soldItems[partition]));
+        partitioners.forEach(partitioner -> indexOwners(store.soldByOwner, partitioner.soldOwners[partition]));
+        partitioners.forEach(partitioner -> indexOwners(store.heldByOwner, partitioner.heldOwners[partition]));
+        return checkSum;
+    }
+
+    private void takeSeats(LongList soldItems) {
+        long[] items = soldItems.getArray();
+        for (int start = 0; start < soldItems.getSize(); start += WINDOW_SIZE) {
+            int end = Math.min(soldItems.getSize(), start + WINDOW_SIZE);
+            for (int index = start; index < end; index++) {
+                prefetchItem(items[index]);
+            }
+            prefetching.consumeSum(eventPrefetcher.loadEvents());
+            for (int index = start; index < end; index++) {
+                takeSoldItem(items[index]);
             }
         }
+        soldItems.clearValues();
     }
 
-    /** Neighbouring events share cache lines, so they belong to the same thread. */
-    private int selectEventThread(long item) {
-        return PackedItem.getEventSlot(item) >>> 2 & threadMask;
+    private void prefetchItem(long item) {
+        eventPrefetcher.addItem(
+                PackedItem.getEventSlot(item), CartRequest.NO_SECTION, PackedItem.getOffset(item), true, 0);
     }
 
-    private int selectOwnerThread(int slot) {
-        return store.soldByOwner.getPageIndex(hashOwner(slot)) & threadMask;
+    private void takeSoldItem(long item) {
+        checkSum += item;
+        Event event = events.getItemEvent(item);
+        if (event.isArchived()) {
+            return;
+        }
+        if (PackedItem.hasFlag(item, CartPartitioner.TAKES_SEATS)) {
+            event.getSeats().takeItem(item, true);
+        }
+        event.addCartCounts(PackedItem.hasFlag(item, CartPartitioner.COUNTS_CART) ? 1 : 0, 0);
     }
 
-    /** Returns the number of carts whose first item belongs to this thread. */
-    private int restoreSoldSeats(Occupancy occupancy, byte[] threads) {
-        int cartCount = 0;
-        var prefetcher = new EventPrefetcher(tables.events);
-        int lastSlot = cells.getLastSlot();
-        for (int slot = 1; slot <= lastSlot; ) {
+    /** Only a cart that is not the first of its bucket needs its cell. */
+    private void indexOwners(OwnerIndex owners, LongList ownerEntries) {
+        long[] entries = ownerEntries.getArray();
+        for (int start = 0; start < ownerEntries.getSize(); start += WINDOW_SIZE) {
+            int end = Math.min(ownerEntries.getSize(), start + WINDOW_SIZE);
+            long sum = 0;
+            for (int index = start; index < end; index++) {
+                sum += owners.loadBucket(CartIndex.getHash(entries[index]));
+            }
             int count = 0;
-            for (; slot <= lastSlot && count < WINDOW_SIZE; slot++) {
-                slots[count] = slot;
-                count += threads[slot] == threadIndex || threads[slot] == ALL_THREADS ? 1 : 0;
+            for (int index = start; index < end; index++) {
+                long entry = entries[index];
+                checkSum += entry;
+                slots[count] = CartIndex.getSlot(entry);
+                roots[count] = owners.setRootIfAbsent(CartIndex.getHash(entry), slots[count]);
+                count += Math.min(1, roots[count]);
             }
-            prefetching.consumeSum(cells.loadCells(slots, count));
+            sum += cells.loadCells(slots, count) + cells.loadCells(roots, count);
             for (int index = 0; index < count; index++) {
-                long item = cells.peekFirstItem(slots[index]);
-                prefetcher.addItem(
-                        PackedItem.getEventSlot(item), CartRequest.NO_SECTION, PackedItem.getOffset(item), true, 0);
-            }
-            prefetching.consumeSum(prefetcher.loadEvents());
-            for (int index = 0; index < count; index++) {
-                cells.loadCart(slots[index], cart);
-                for (int itemIndex = 0; itemIndex < cart.itemCount; itemIndex++) {
-                    if (selectEventThread(cart.items[itemIndex]) == threadIndex) {
-                        occupancy.restoreItem(cart, itemIndex);
-                        cartCount += itemIndex == 0 ? 1 : 0;
-                    }
-                }
-            }
-        }
-        return cartCount;
-    }
-
-    /** Returns the number of carts. */
-    private int indexSoldCarts(byte[] threads) {
-        int cartCount = 0;
-        OwnerIndex owners = store.soldByOwner;
-        int lastSlot = cells.getLastSlot();
-        for (int slot = 1; slot <= lastSlot; ) {
-            int count = 0;
-            for (; slot <= lastSlot && count < WINDOW_SIZE; slot++) {
-                slots[count] = slot;
-                count += threads[slot] == threadIndex ? 1 : 0;
-            }
-            long sum = cells.loadCells(slots, count);
-            for (int index = 0; index < count; index++) {
-                sum += owners.loadBucket(hashOwner(slots[index]));
-            }
-            for (int index = 0; index < count; index++) {
-                sum += cells.loadCell(owners.getRoot(hashOwner(slots[index])));
+                sum += owners.loadChildren(roots[index]);
             }
             prefetching.consumeSum(sum);
             for (int index = 0; index < count; index++) {
                 cells.verifyState(slots[index]);
                 owners.addCart(cells.peekOwner(slots[index]), cells.peekCartId(slots[index]), slots[index]);
-                cartCount += selectOwnerThread(slots[index]) == threadIndex ? 1 : 0;
             }
         }
-        return cartCount;
+        ownerEntries.clearValues();
     }
 
-    private int hashOwner(int slot) {
-        return CatalogKeys.hashId(cells.peekOwner(slot));
-    }
-
-    private void restoreUnsoldCarts(Lane lane, byte[] threads) {
-        int lastSlot = cells.getLastSlot();
-        for (int slot = 1; slot <= lastSlot; slot++) {
-            if (threads[slot] != NO_THREAD || !cells.loadCart(slot, cart)) {
-                continue;
+    /** Needs the complete index of the held carts. Returns the sum of the slots. */
+    private long restoreUnsoldCarts(Lane lane, LongList unsoldSlots) {
+        var cart = new Cart();
+        for (int start = 0; start < unsoldSlots.getSize(); start += WINDOW_SIZE) {
+            int count = Math.min(WINDOW_SIZE, unsoldSlots.getSize() - start);
+            for (int index = 0; index < count; index++) {
+                slots[index] = (int) unsoldSlots.getArray()[start + index];
             }
-            if (cart.state == CartState.HELD) {
-                for (int index = 0; index < cart.itemCount; index++) {
-                    lane.occupancy.restoreItem(cart, index);
+            prefetching.consumeSum(cells.loadCells(slots, count));
+            for (int index = 0; index < count; index++) {
+                checkSum += slots[index];
+                cells.loadCart(slots[index], cart);
+                if (cart.state == CartState.HELD) {
+                    lane.occupancy.restoreHold(cart);
+                    lane.limits.restoreHold(cart);
                 }
-                store.heldByOwner.addCart(cart.owner, cart.cartId, slot);
-                lane.limits.restoreHold(cart);
-            }
-            if (cart.state == CartState.RELEASED || CartItems.hasExpiredItem(tables.events, cart)) {
-                lane.writer.removalQueue.addCart(cart);
+                if (cart.state == CartState.RELEASED || CartItems.hasExpiredItem(events, cart)) {
+                    lane.writer.removalQueue.addCart(cart);
+                }
             }
         }
+        return checkSum;
     }
 }

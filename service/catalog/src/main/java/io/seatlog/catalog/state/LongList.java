@@ -29,6 +29,10 @@ final class LongList {
         }
     }
 
+    void clearValues() {
+        size = 0;
+    }
+
     int getSize() {
         return size;
     }

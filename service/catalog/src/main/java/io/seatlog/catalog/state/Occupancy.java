@@ -89,21 +89,16 @@ final class Occupancy {
         }
     }
 
-    /**
-     * Takes the seats of a restored cart's item, unless its hold has expired in its event. Threads may restore the sold items of
-     * different events concurrently.
-     */
-    void restoreItem(Cart cart, int index) {
-        long item = cart.items[index];
-        Event event = tables.events.getItemEvent(item);
-        if (event.isArchived() || (cart.state == CartState.HELD && cart.deadlineMs <= event.getTimeMs())) {
-            return;
-        }
-        if (cart.state != CartState.REFUNDED || PackedItem.hasFlag(item, PackedItem.SCANNED)) {
-            event.getSeats().takeItem(item, cart.wasSold());
-        }
-        if (cart.isFirstOfEvent(index)) {
-            addCart(event, cart);
+    /** Takes the seats of a restored held cart, in each event in which it has not expired. */
+    void restoreHold(Cart cart) {
+        for (int index = 0; index < cart.itemCount; index++) {
+            Event event = tables.events.getItemEvent(cart.items[index]);
+            if (!event.isArchived() && cart.deadlineMs > event.getTimeMs()) {
+                event.getSeats().takeItem(cart.items[index], false);
+                if (cart.isFirstOfEvent(index)) {
+                    addCart(event, cart);
+                }
+            }
         }
     }
 }

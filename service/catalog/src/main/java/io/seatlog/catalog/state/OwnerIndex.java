@@ -86,6 +86,13 @@ final class OwnerIndex {
         setRoot(ownerHash, root == 0 ? slot : insertNode(root, owner, cartId, slot));
     }
 
+    /** Adds a cart like {@link #addCart} and returns 0 if its bucket is empty. Otherwise returns the bucket's root. */
+    int setRootIfAbsent(int ownerHash, int slot) {
+        int root = getRoot(ownerHash);
+        setRoot(ownerHash, root == 0 ? slot : root);
+        return root;
+    }
+
     /** Sets the cart's links to 0. */
     void removeCart(long owner, long cartId, int slot) {
         int ownerHash = CatalogKeys.hashId(owner);
@@ -163,6 +170,11 @@ final class OwnerIndex {
             }
         }
         return true;
+    }
+
+    /** Needs the node's cell. */
+    long loadChildren(int node) {
+        return cells.loadCell(cells.getLink(node, LEFT)) + cells.loadCell(cells.getLink(node, RIGHT));
     }
 
     long loadBucket(int ownerHash) {

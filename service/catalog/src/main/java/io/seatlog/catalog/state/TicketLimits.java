@@ -46,8 +46,7 @@ final class TicketLimits {
         if (cart.isCredited) {
             raiseOwnerTime(cart);
         }
-
-        writer.heldCharges.addCart(cart);
+        writer.heldCharges.sampleOwner(cart);
     }
 
     void dropHold(Cart cart) {
