@@ -444,7 +444,7 @@ final class BenchRun {
                 startUnixMillis,
                 faultInjector.getFirstKillUnixMillis(),
                 Math.max(faultInjector.getLastFaultUnixMillis(), startUnixMillis + overloadMillis),
-                nonReader == null ? 0 : nonReader.getDisconnectCount());
+                nonReader == null ? 0 : nonReader.countDisconnections());
     }
 
     /** Throws the exception of a task that has failed. */

@@ -5,6 +5,7 @@ import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -30,13 +31,33 @@ import java.util.stream.IntStream;
  */
 public final class NonReadingClient implements AutoCloseable {
     private static final int TICK_MILLIS = 25;
+    private static final int DRAIN_MILLIS = 200;
     private static final int TICKS_PER_CONNECT = 20;
     private static final int STREAM_COMMANDS_PER_TICK = 1_000;
     private static final int HTTP_COMMANDS_PER_TICK = 200;
     private static final int MIN_WINDOW_BYTES = 65_535;
     private static final int MAX_CONNECTIONS_PER_PORT = 256;
 
-    private record Stream(ManagedChannel channel, ClientCall<CommandBatch, ResultBatch> call) {}
+    private static final class Stream extends ClientCall.Listener<ResultBatch> {
+        private final ManagedChannel channel;
+        private final ClientCall<CommandBatch, ResultBatch> call;
+        private boolean isReset;
+
+        private Stream(ManagedChannel channel) {
+            this.channel = channel;
+            call = channel.newCall(SeatLogGrpc.getSubmitStreamMethod(), CallOptions.DEFAULT);
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            isReset = status.getCode() == Status.Code.CANCELLED;
+        }
+
+        private boolean isDisconnected() {
+            ConnectivityState state = channel.getState(false);
+            return isReset || (state != ConnectivityState.READY && state != ConnectivityState.CONNECTING);
+        }
+    }
 
     private final Connector connector;
     private final EventLoopGroup loopGroup = Connector.createEventLoops(1);
@@ -66,8 +87,14 @@ public final class NonReadingClient implements AutoCloseable {
         return new DirectSeatCommand(0, new UUID(0x7000, Long.MIN_VALUE | index), request);
     }
 
-    /** Returns how many of its connections the replica has closed or refused. */
-    public int getDisconnectCount() {
+    /**
+     * Returns how many of its connections the replica has closed or refused, and how many calls it has reset. gRPC reports a reset
+     * only after the results before it, so this reads them, and must follow the load.
+     */
+    public int countDisconnections() {
+        loop.execute(() -> streams.forEach(stream -> stream.call.request(Integer.MAX_VALUE)));
+        loop.schedule(this::removeClosedConnections, DRAIN_MILLIS, TimeUnit.MILLISECONDS)
+                .syncUninterruptibly();
         return disconnectCount.get();
     }
 
@@ -94,8 +121,7 @@ public final class NonReadingClient implements AutoCloseable {
     private void removeClosedConnections() {
         int previousCount = streams.size() + httpChannels.size();
         for (Stream stream : List.copyOf(streams)) {
-            ConnectivityState state = stream.channel.getState(false);
-            if (state != ConnectivityState.READY && state != ConnectivityState.CONNECTING) {
+            if (stream.isDisconnected()) {
                 stream.channel.shutdownNow();
                 streams.remove(stream);
             }
@@ -111,10 +137,9 @@ public final class NonReadingClient implements AutoCloseable {
                     .flowControlWindow(MIN_WINDOW_BYTES)
                     .build();
             // The call requests no message, so its flow control window is never replenished.
-            ClientCall<CommandBatch, ResultBatch> call =
-                    channel.newCall(SeatLogGrpc.getSubmitStreamMethod(), CallOptions.DEFAULT);
-            call.start(new ClientCall.Listener<>() {}, new Metadata());
-            streams.add(new Stream(channel, call));
+            var stream = new Stream(channel);
+            stream.call.start(stream, new Metadata());
+            streams.add(stream);
         }
         if (httpChannels.size() < MAX_CONNECTIONS_PER_PORT) {
             Channel channel = connector

@@ -24,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param slowestAnswerMs the longest time to any final status, including refused and unknown
  * @param disturbanceEndSeconds the last row of the fault file, or the end of the overload
  * @param openConnections the direct connections that are open at the end
- * @param disconnectedReaders the connections of the non-reading client that the replica has closed
+ * @param disconnectedReaders the connections and calls of the non-reading client that the replica has ended
  * @param submitDelayMs the generator's share of the latency: per batch, from its first scheduled time to its flush
  * @param faultedRegions the replicas that a fault other than {@code cut} names
  * @param otherRegions all other regions together; null if a fault names none or all
