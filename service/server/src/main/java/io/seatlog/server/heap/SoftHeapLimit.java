@@ -29,6 +29,9 @@ public final class SoftHeapLimit {
 
     private static final long MAX_ALLOCATION_MARGIN_BYTES = 3L << 30;
 
+    /** Clients on many connections cause much garbage and little state, and must not double the heap. */
+    private static final int LIVE_BYTES_PER_ALLOCATION_MARGIN_BYTE = 2;
+
     private static final Duration ALLOCATING_INTERVAL = Duration.ofMillis(50);
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
@@ -129,8 +132,10 @@ public final class SoftHeapLimit {
     }
 
     static long computeLimitBytes(long liveBytes, long allocatedBytesPerSecond, long maxHeapBytes) {
+        long allocationMarginBytes =
+                Math.min(allocatedBytesPerSecond * MARGIN_SECONDS, liveBytes / LIVE_BYTES_PER_ALLOCATION_MARGIN_BYTE);
         long marginBytes = Math.max(
-                Math.clamp(allocatedBytesPerSecond * MARGIN_SECONDS, MIN_MARGIN_BYTES, MAX_ALLOCATION_MARGIN_BYTES),
+                Math.clamp(allocationMarginBytes, MIN_MARGIN_BYTES, MAX_ALLOCATION_MARGIN_BYTES),
                 Math.min(liveBytes / LIVE_BYTES_PER_MARGIN_BYTE, MAX_MARGIN_BYTES));
         return Math.min(maxHeapBytes, Math.max(HeapPreTouch.WORKING_HEAP_BYTES, liveBytes + marginBytes));
     }

@@ -31,9 +31,9 @@ class SoftHeapLimitTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 2640", "500, 3500", "5000, 5072"})
-    void marginFollowsTheAllocationRate(long mibPerSecond, long expectedMib) {
-        assertThat(SoftHeapLimit.computeLimitBytes(2000L << 20, mibPerSecond << 20, Long.MAX_VALUE))
+    @CsvSource({"2000, 100, 2640", "4000, 500, 5500", "8000, 5000, 11072", "2000, 5000, 3000", "1000, 5000, 2048"})
+    void marginFollowsTheAllocationRateUpToHalfOfTheLiveData(long liveMib, long mibPerSecond, long expectedMib) {
+        assertThat(SoftHeapLimit.computeLimitBytes(liveMib << 20, mibPerSecond << 20, Long.MAX_VALUE))
                 .isEqualTo(expectedMib << 20);
     }
 
