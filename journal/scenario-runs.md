@@ -2,6 +2,23 @@
 
 Every run of `bench --scenario` in the last work on 0.5.0, each once. Every history was clean. The requirements are meant for 32 cores.
 
+## An idle machine, commit a8909438
+
+AMD EPYC with 32 virtual cores. Two runs on 16 cores each shared it at a time. The results of `overload` and `medium-outage-200-mbit` were lost to an error in the script that collected them.
+
+| Scenario | Cores | Slowest answer, ms | Result |
+|---|---|---|---|
+| `kill-two` | 32 | 579 | Passed |
+| `kill-two` | 16 | 2,421 | **Failed:** 934,230 refusals. Release 0.4.0 (dc55aab) passed on the other 16 cores at the same time, with 952 ms |
+| `recovery-storm-unbatched`, `recovery-storm-acknowledged` | 32 | 2,902, 2,954 | Passed |
+| `many-connections` | 32 | 1,271 | **Failed:** an RSS of 4,732 MiB against 3,072 |
+| `non-reading-client` | 16 | 590 | **Failed:** an RSS of 3,092 MiB, and no disconnected reader. The replica had reset their calls, which the generator did not count |
+| `long-outage` | 16 | 715 | **Failed:** an RSS of 4,251 MiB after the restart |
+| `slow-laggard` | 16 | 693 | **Failed:** served again after 30,669 ms, against 30,000 |
+| `hot-1000` | 16 | 668 | Passed |
+| `outage-400-mbit`, `outage-200-mbit`, `medium-outage-400-mbit` | 16 | 2,196, 2,799, 5,124, also without a quorum | Passed |
+| `long-outage-400-mbit`, `long-outage-200-mbit` | 16 | 9,505, 9,507, also without a quorum | Passed |
+
 ## An idle machine, commit 2363a1c8
 
 AMD EPYC with 32 virtual cores. Two runs on 16 cores each shared it at a time. In the first 13 minutes, those cores waited 999 s for the host.
