@@ -69,6 +69,13 @@ final class CartCells {
         extensions.reserveCells(source.extensions, target.extensions, extensionCount);
     }
 
+    /** Verifies the cell, and returns whether it has the record with the ID and the creation time of {@code cart}. */
+    boolean hasKey(int slot, Cart cart) {
+        long[] page = cells.verifyCell(slot);
+        int offset = cells.getOffset(slot);
+        return page[offset + CART_ID] == cart.cartId && page[offset + TIMES] >>> KEEP_BITS == cart.createdAtMs;
+    }
+
     /** Compares a key with the stored cart's owner, and then with its ID. */
     int compareKey(long owner, long cartId, int slot) {
         long[] page = cells.verifyCell(slot);

@@ -5,9 +5,12 @@ import static io.seatlog.catalog.state.Prefetching.WINDOW_SIZE;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.state.CartCells.FreeSlots;
 import io.seatlog.command.ByteReader;
+import java.util.Arrays;
 
 /** Restores the carts of one shard, while other threads restore the others. The {@link IndexRebuilder} adds them to their owners. */
 final class CartRestorer {
+    private static final int FILTER_WORD_BITS = 4;
+
     final FreeSlots freeSlots = new FreeSlots();
 
     private final CartCells cells;
@@ -16,7 +19,11 @@ final class CartRestorer {
     private final Prefetching prefetching = new Prefetching();
     private final Cart[] carts = new Cart[WINDOW_SIZE];
     private final long[] firstEventIds = new long[WINDOW_SIZE];
-    private final Cart storedCart = new Cart();
+    private final int[] hashes = new int[WINDOW_SIZE];
+    private final int[] matchedSlots = new int[WINDOW_SIZE];
+
+    /** A Bloom filter of the carts that this window has inserted. It saves most new carts a second lookup. */
+    private final long[] insertedHashBits = new long[1 << FILTER_WORD_BITS];
 
     CartRestorer(CartStore store, EventTable events) {
         cells = store.cells;
@@ -35,52 +42,71 @@ final class CartRestorer {
             }
             prefetchRecords(count);
             for (int index = 0; index < count; index++) {
-                applyRecord(carts[index], firstEventIds[index]);
+                applyRecord(index);
             }
         }
     }
 
     private void prefetchRecords(int count) {
         long sum = 0;
-        int[] hashes = new int[count];
         for (int index = 0; index < count; index++) {
             hashes[index] = CatalogKeys.hashId(carts[index].cartId);
             sum += events.loadSlot(firstEventIds[index]);
         }
         sum += cartsById.loadEntries(hashes, count);
-        int[] slots = new int[count];
         for (int index = 0; index < count; index++) {
-            slots[index] = CartIndex.getSlot(cartsById.findMatch(hashes[index], 0));
+            matchedSlots[index] = CartIndex.getSlot(cartsById.findMatch(hashes[index], 0));
         }
-        prefetching.consumeSum(sum + cells.loadCells(slots, count));
+        sum += cells.loadCells(matchedSlots, count) + cells.loadFreeCells(freeSlots, count);
+        for (int index = 0; index < count; index++) {
+            sum += cells.loadExtension(matchedSlots[index]);
+        }
+        prefetching.consumeSum(sum);
+        Arrays.fill(insertedHashBits, 0);
     }
 
-    private void applyRecord(Cart cart, long firstEventId) {
-        int hash = CatalogKeys.hashId(cart.cartId);
-        cart.slot = findSlot(hash, cart);
-        if (firstEventId == 0) {
+    private void applyRecord(int index) {
+        Cart cart = carts[index];
+        int hash = hashes[index];
+        cart.slot = findSlot(hash, cart, matchedSlots[index]);
+        if (firstEventIds[index] == 0) {
             if (cart.slot != 0) {
                 cartsById.removeEntry(hash, cart.slot);
                 cells.freeCart(cart.slot, freeSlots);
             }
             return;
         }
-        cart.items[0] |= (long) events.getOrCreateSlot(firstEventId) << PackedItem.EVENT_SHIFT;
+        cart.items[0] |= (long) events.getOrCreateSlot(firstEventIds[index]) << PackedItem.EVENT_SHIFT;
         if (cart.slot == 0) {
             cells.insertCart(cart, freeSlots);
             cartsById.addEntry(hash, cart.slot);
+            insertedHashBits[getFilterWord(hash)] |= getFilterBit(hash);
         } else {
             cells.replaceCart(cart, freeSlots);
         }
     }
 
-    private int findSlot(int hash, Cart cart) {
+    /** @param matchedSlot the first match of {@code hash} at the start of the window, or 0 */
+    private int findSlot(int hash, Cart cart, int matchedSlot) {
+        if (matchedSlot == 0
+                ? (insertedHashBits[getFilterWord(hash)] & getFilterBit(hash)) == 0
+                : cells.hasKey(matchedSlot, cart)) {
+            return matchedSlot;
+        }
         for (long match = cartsById.findMatch(hash, 0); match != 0; match = cartsById.findMatch(hash, match)) {
-            cells.loadCart(CartIndex.getSlot(match), storedCart);
-            if (storedCart.cartId == cart.cartId && storedCart.createdAtMs == cart.createdAtMs) {
-                return storedCart.slot;
+            if (cells.hasKey(CartIndex.getSlot(match), cart)) {
+                return CartIndex.getSlot(match);
             }
         }
         return 0;
+    }
+
+    // The carts of an image share the low bits of their hashes.
+    private static int getFilterWord(int hash) {
+        return hash >>> (CatalogKeys.ID_HASH_BITS - FILTER_WORD_BITS);
+    }
+
+    private static long getFilterBit(int hash) {
+        return 1L << (hash >>> (CatalogKeys.ID_HASH_BITS - FILTER_WORD_BITS - 6));
     }
 }
