@@ -83,7 +83,7 @@ final class ServerCommand implements Callable<Integer> {
         long seatCount = config.getSeatCount() + config.getCatalogSeats();
         Path checkpoint = replica.dataDirectory.resolve(StorageFiles.SNAPSHOT_DATA);
         SoftHeapLimit.startAdjusting(
-                () -> estimateStateBytes(seatCount, checkpoint.toFile().length()));
+                () -> estimateStateBytes(seatCount, checkpoint.toFile().length()), this::isServing);
 
         Files.createDirectories(replica.dataDirectory);
         if (confirmation.isGiven) {
@@ -102,6 +102,11 @@ final class ServerCommand implements Callable<Integer> {
             confirmation.recordStart(replica.dataDirectory);
             server.awaitTermination();
         }
+    }
+
+    private boolean isServing() {
+        SeatServer server = startedServer;
+        return server != null && server.isServing();
     }
 
     /** The file also grows while a peer's checkpoint arrives. It can hold much more than the state, such as stored results. */

@@ -235,6 +235,11 @@ public final class SeatServer implements AutoCloseable {
         replica.awaitTermination();
     }
 
+    /** Whether the replica has caught up with a quorum. Clients can still be held back by the warm-up. */
+    public boolean isServing() {
+        return replica.getStatus().state().isServing();
+    }
+
     List<Route> listRoutes() {
         return frontEnd.listRoutes();
     }

@@ -9,6 +9,7 @@ import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -40,6 +41,7 @@ public final class SoftHeapLimit {
     private final LiveDataSampler liveData;
     private final long minMarginBytes;
     private final LongSupplier estimateStateBytes;
+    private final BooleanSupplier isServing;
     private final boolean isAdjustable;
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private long limitBytes;
@@ -49,7 +51,12 @@ public final class SoftHeapLimit {
     private long previousBytesPerSecond;
     private long sustainedBytesPerSecond;
 
-    private SoftHeapLimit(MemoryPoolMXBean oldGeneration, long minMarginBytes, LongSupplier estimateStateBytes) {
+    private SoftHeapLimit(
+            MemoryPoolMXBean oldGeneration,
+            long minMarginBytes,
+            LongSupplier estimateStateBytes,
+            BooleanSupplier isServing) {
+        this.isServing = isServing;
         this.estimateStateBytes = estimateStateBytes;
         GarbageCollectorMXBean majorCycles = ManagementFactory.getGarbageCollectorMXBeans().stream()
                 .filter(collector -> collector.getName().equals("ZGC Major Cycles"))
@@ -71,21 +78,24 @@ public final class SoftHeapLimit {
 
     /** Like {@link #startAdjusting()}, and keeps at least {@code minMarginBytes} above the live data. */
     public static void startAdjusting(long minMarginBytes) {
-        startAdjusting(minMarginBytes, () -> 0);
+        startAdjusting(minMarginBytes, () -> 0, () -> true);
     }
 
     /**
      * Like {@link #startAdjusting()}, and prepares the heap for a state that is about to be restored. A restore outruns the usual
      * prefaulting: it would wait for ZGC's serial commits, and leave the state in small pages.
+     *
+     * @param isServing false during a restore and a catch-up, whose garbage would otherwise widen the margin for good
      */
-    public static void startAdjusting(LongSupplier estimateStateBytes) {
-        startAdjusting(0, estimateStateBytes);
+    public static void startAdjusting(LongSupplier estimateStateBytes, BooleanSupplier isServing) {
+        startAdjusting(0, estimateStateBytes, isServing);
     }
 
-    private static void startAdjusting(long minMarginBytes, LongSupplier estimateStateBytes) {
+    private static void startAdjusting(
+            long minMarginBytes, LongSupplier estimateStateBytes, BooleanSupplier isServing) {
         ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getName().equals("ZGC Old Generation"))
-                .map(pool -> new SoftHeapLimit(pool, minMarginBytes, estimateStateBytes))
+                .map(pool -> new SoftHeapLimit(pool, minMarginBytes, estimateStateBytes, isServing))
                 .forEach(limit ->
                         Thread.ofPlatform().daemon().name("soft-heap-limit").start(limit::runAdjustments));
     }
@@ -118,12 +128,12 @@ public final class SoftHeapLimit {
         }
     }
 
-    /** The heap never shrinks, so a short burst, such as a restore, must not count. */
+    /** The heap never shrinks, so a short burst must not count. */
     private void sampleAllocationRate() {
         long elapsedSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - sampledNanos);
         if (elapsedSeconds >= MARGIN_SECONDS) {
             long allocatedBytes = threads.getTotalThreadAllocatedBytes();
-            long bytesPerSecond = (allocatedBytes - sampledAllocatedBytes) / elapsedSeconds;
+            long bytesPerSecond = isServing.getAsBoolean() ? (allocatedBytes - sampledAllocatedBytes) / elapsedSeconds : 0;
             sustainedBytesPerSecond = Math.min(bytesPerSecond, previousBytesPerSecond);
             previousBytesPerSecond = bytesPerSecond;
             sampledAllocatedBytes = allocatedBytes;
