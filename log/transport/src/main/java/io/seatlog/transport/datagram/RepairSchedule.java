@@ -32,6 +32,9 @@ final class RepairSchedule {
     /** A burst of one symbol up to this size, such as a vote, is closed by a repair symbol that covers only itself. */
     static final int MAX_DUPLICATED_BYTES = 300;
 
+    /** Replaces {@link #getRepairRatio} for a transfer on a path without loss, where a retransmission delays no command. */
+    static final double LOSSLESS_BACKGROUND_RATIO = 0.01;
+
     private RepairSchedule() {}
 
     /** Repair symbols per source symbol. The constant part covers the first losses on a path that had none. */

@@ -292,6 +292,18 @@ class StreamTest {
     }
 
     @Test
+    void backgroundStreamSendsFewRepairsOnPathWithoutLoss() throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(11);
+        SimulatedPath.Stream stream = path.new Stream(StreamPolicy.BACKGROUND);
+        stream.writeMessage(4);
+        path.runMillis(11_000);
+        stream.writeMessage(30_000_000);
+        path.runMillis(3_000);
+        assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
+        assertThat((double) path.offeredBytes / stream.deliveredBytes).isLessThan(1.07);
+    }
+
+    @Test
     void repairsOutageBeyondReportedPartOfWindow() throws ProtocolException {
         SimulatedPath path = new SimulatedPath(12);
         SimulatedPath.Stream stream = path.new Stream(createReliablePolicy(StreamPolicy.URGENT));
