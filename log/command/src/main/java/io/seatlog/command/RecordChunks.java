@@ -89,13 +89,17 @@ public final class RecordChunks {
         tables.get(tableIndex).writePartition(partition, createSink(tableIndex));
     }
 
-    /** Writes about one block of each table's changes, and returns whether none remain. */
+    /**
+     * Writes about one block of each table's changes, up to the first table that has more. Returns whether none remain. A later
+     * table's busy records would otherwise be written again in every slice.
+     */
     public boolean writeChanges() {
-        boolean isComplete = true;
         for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
-            isComplete &= tables.get(tableIndex).writeChanges(createSink(tableIndex));
+            if (!tables.get(tableIndex).writeChanges(createSink(tableIndex))) {
+                return false;
+            }
         }
-        return isComplete;
+        return true;
     }
 
     /** Returns the size of what {@link #takeChunks} would return. */

@@ -95,8 +95,10 @@ final class ReaderCommand implements Callable<Integer> {
                 upstreamAddress == null ? null : parseUpstream(upstreamAddress));
         // Logging must be initialized before other threads use it.
         Logger log = LoggerFactory.getLogger(ReaderCommand.class);
-        SoftHeapLimit.startAdjusting(() -> ServerCommand.estimateStateBytes(
-                config.getSeatCount() + config.getCatalogSeats(), ReadReplica.countBackupBytes(dataDirectory)), () -> true);
+        SoftHeapLimit.startAdjusting(
+                () -> ServerCommand.estimateStateBytes(
+                        config.getSeatCount() + config.getCatalogSeats(), ReadReplica.countBackupBytes(dataDirectory)),
+                () -> true);
         try (var reader = ReadReplica.start(config, options, () -> ClusterCredentials.loadCredentials(config));
                 var _ = new ShutdownHandler(reader)) {
             new PidFile(dataDirectory).write(ProcessHandle.current().pid());

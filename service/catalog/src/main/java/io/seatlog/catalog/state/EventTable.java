@@ -48,6 +48,8 @@ final class EventTable implements RecordTable {
     private final SlotMarks statusMarks = new SlotMarks();
     private final SlotMarks definitionMarks = new SlotMarks();
     private final BlockWriter blocks = new BlockWriter(1);
+    private final int[] changedSlots = new int[Prefetching.WINDOW_SIZE];
+    private final Prefetching prefetching = new Prefetching();
     private final ByteWriter payload = new ByteWriter(64);
 
     /** During a restore: the channels of each event ID, by pool. */
@@ -220,11 +222,30 @@ final class EventTable implements RecordTable {
         while (!blocks.isFull() && (slot = definitionMarks.pollSlot()) >= 0) {
             writeDefinition(getEvent(slot), sink);
         }
-        while (!blocks.isFull() && (slot = statusMarks.pollSlot()) >= 0) {
-            writeStatus(getEvent(slot), sink);
+        boolean isComplete = false;
+        while (!blocks.isFull() && !isComplete) {
+            isComplete = writeChangedStatuses(sink);
         }
         blocks.flushBlocks(sink);
-        return slot < 0;
+        return isComplete && slot < 0;
+    }
+
+    /** Writes one window of them, and returns whether none remain. */
+    private boolean writeChangedStatuses(BlockSink sink) {
+        int count = 0;
+        while (count < changedSlots.length && (changedSlots[count] = statusMarks.pollSlot()) >= 0) {
+            count++;
+        }
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            Event event = events[changedSlots[index]];
+            sum += event.getSlot() + event.getVersion() + event.getPendingOpeningMs(0);
+        }
+        prefetching.consumeSum(sum);
+        for (int index = 0; index < count; index++) {
+            writeStatus(getEvent(changedSlots[index]), sink);
+        }
+        return count < changedSlots.length;
     }
 
     private ByteWriter startRecord(int type, Event event, BlockSink sink) {

@@ -133,7 +133,8 @@ public final class SoftHeapLimit {
         long elapsedSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - sampledNanos);
         if (elapsedSeconds >= MARGIN_SECONDS) {
             long allocatedBytes = threads.getTotalThreadAllocatedBytes();
-            long bytesPerSecond = isServing.getAsBoolean() ? (allocatedBytes - sampledAllocatedBytes) / elapsedSeconds : 0;
+            long bytesPerSecond =
+                    isServing.getAsBoolean() ? (allocatedBytes - sampledAllocatedBytes) / elapsedSeconds : 0;
             sustainedBytesPerSecond = Math.min(bytesPerSecond, previousBytesPerSecond);
             previousBytesPerSecond = bytesPerSecond;
             sampledAllocatedBytes = allocatedBytes;
