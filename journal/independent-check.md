@@ -1,0 +1,86 @@
+# The independent check of 0.5.0
+
+A model that had not written the code listed the promises, recorded clients under faults, and checked the records with its own checker.
+That checker uses only the manual, the `.proto` files and the OpenAPI file, and is not in this repository. Its author had read the model of
+[an earlier tester](promise-check-runs.md#a-separate-checker), from which it took the choice among failure statuses.
+
+## Result
+
+**No run had a wrong answer, a lost command or a seat that was sold twice.** Two bounds on time were exceeded:
+
+- **Two slow disks.** With 300 ms more per fsync on one replica and 1,000 ms on another, the three healthy replicas refused about 60% of the attempts
+  until the fault ended. Four commands took 5.3 to 5.7 s: the replica at 300 ms answered `OUTCOME_UNKNOWN`, and the others refused the hedges (run 3).
+- **A reader that had just started** answered 58 commands after 3.5 to about 7 s instead of within 3 s. All processes were compiling, and the cores were saturated (run 4).
+
+## Promises
+
+| Promise | Check |
+|---|---|
+| An acknowledged command is never lost | Every `OK` is in the feed of all seven nodes, and in every voter's final backup |
+| No seat is sold twice; carts change wholly, also across events | A sequential model replays the feed. It must permit every success, and predict its seats, version and state |
+| Best available, general admission, channels, ticket limits and groups | The same model. Each failure needs a cause in it |
+| Repeated purchases, refunds, transfers and holds change nothing | Clients repeat them under new request IDs, also concurrently |
+| One order, which respects real time | Per seat, event, cart and owner: equal in 16 copies of the feeds, and no command follows one that was sent after its acknowledgment |
+| A request ID executes once | It is in the feed at most once, and all replies agree across nodes and interfaces. Other content never executes under it. It expires no earlier than the retry window |
+| A refusal or invalid input has no effect | No command whose attempts were all refused is in the feed. One in eight has a single attempt |
+| A minority commits nothing | No command that reached only a minority is acknowledged before the cut ends |
+| An answer within 5 s | From the first attempt to the final status, with a hedge every 400 ms, while at most two voters are faulty. A reader gets 3.5 s per attempt |
+| Hold lifetimes | The expiry is at least the request ID's time plus the TTL. No command takes effect more than 350 ms ahead of the clients' clock |
+| Linearizable reads | A cart or seat has a version between the last acknowledged one and the last one that was sent |
+| Stale reads state their age; counts add up to the capacity | An event or section equals a prefix of its history that reaches `asOfMs`. The age is within the bound, and not understated. Seat maps and owners' lists are checked per element |
+| The feed has every change and expiry once, in order | Two consumers, on HTTP and gRPC, change nodes throughout. At the end, every node's whole feed is read |
+| Ownership history | 1,050 queries per run, against the model |
+| Backups | They have every earlier acknowledgment, and a prefix per event. So do a restored cluster, an advanced backup and one merged from two disks. Retries on the restored cluster return the first result |
+| Members, capacity and upgrades keep the data | The checks above, across those changes |
+| Token scopes and revocation | 654 requests: seven scopes and a wrong token, on three interfaces, at a voter and a reader |
+
+## Method
+
+Five voters with the five-region delays and two readers run as processes, with TLS. Three clients send about 2,500 commands/s over HTTP, unary gRPC and batched gRPC.
+Half of the items are on one event, and the rest follow Zipf's law on 160 others; 240 numbered seats are contended too. `bench --workload platform` runs beside them on other events.
+At 40,000 commands/s, the lanes' helper threads used 11 to 16 s of CPU time per run.
+
+Only the delays and the packet loss use the product's emulation:
+
+| Fault | Means |
+|---|---|
+| Partitions and one-way cuts | Routing rules drop all packets between two addresses, also gRPC between voters and from readers |
+| Power loss | Each node has an ext4 image in memory. After SIGKILL, the file system is shut down without a flush, and the position marker is deleted |
+| Full, frozen, failed and damaged disks | `fallocate`, `fsfreeze`, a shutdown under the running process, and flipped bits in the log, checkpoint or feed |
+| Slow disks and wrong wall clocks | A preloaded library, so a replica can also start with them. The offsets are 8 s to one day |
+
+### The checker can fail
+
+- It reported all 24 errors that were planted in a record, one at a time: a lost, repeated, missing or reordered change, a refusal that executed, a seat taken twice, a partial cart,
+  an exceeded limit or capacity, a short hold, old reads, a wrong sum, a late answer, and others.
+- In run 6, fsync did nothing for 1.5 s before a power loss of all five. The checker reported 51 lost acknowledgments and 45 seats that were taken twice, so the power loss does discard unsynced writes.
+
+## Runs
+
+"Own" is 12 cores for all processes, and only those runs judge the times. "Shared" is 16 cores at load averages of 100 to 130.
+"Load" is the rate of `bench`. "Slowest" is the slowest command while at most two voters were faulty, and "stall" the longest delay of a timer in a client.
+
+| Run | Commit | Cores | Load | Faults | Commands | Attempts | Slowest | Stall | Outcome |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | a8909438 | Shared | 5,000 | None | | | | | The script failed in the setup |
+| 2 | a8909438 | Shared | 5,000 | partition-two, power-all, backup | 45,226 | 292,308 | 14.6 s | 2.6 s | Passed |
+| 3 | a8909438 | Own | 40,000 | kill-two, pause-two, partition-two, cut-outbound, cut-inbound, cut-one-way, cut-star, clock-ahead, clock-behind, clock-all, power-two, disk-slow, disk-hung, disk-full, reader-cut, reader-minority, partition-all, backup, power-all, corrupt-log | 750,102 | 1,463,200 | 5.7 s | 0.9 s | **Four late commands** in disk-slow; otherwise at most 3.9 s |
+| 4 | a8909438 | Own | 40,000 | clock-start, clock-power-all, disk-error, corrupt-checkpoint, corrupt-feed, corrupt-source, rollback, power-all-wipe-two, power-three, tokens, restore | 590,569 | 1,291,203 | 4.3 s | 1.1 s | **58 late answers of a reader** before the first fault |
+| 5 | a8909438 | Shared | 8,000 | upgrade, kill-in-catch-up, power-all-slow-disks | 267,105 | 550,945 | 6.5 s | 2.3 s | Passed |
+| 6 | a8909438 | Shared | 0 | control-without-fsync | 11,426 | 80,651 | 4.9 s | 1.1 s | Failed, as intended |
+
+### Errors of the checker
+
+Each first appeared as a violation.
+
+- Run 2: it expected `CART_NOT_FOUND` for an unknown cart, where the manual also permits `NOT_HELD` and `NOT_PURCHASED`. It did not expect `ALREADY_PURCHASED` for a release or extension, or `EVENT_ARCHIVED` for an exchange's new event.
+- Run 3: it took a cart's state from the first row of an export, but the scanned items of a refunded cart stay `SOLD`.
+- Run 4: it counted 52 commands as unanswered whose whole stream was rejected for its token, and expected another code than `CANCELLED` for a revoked token's stream.
+
+## Not covered
+
+- The target's size and rate, separate machines, and real links. The disks' own caches are not emulated.
+- Wrong monotonic clocks, a wrong majority of clocks at a start, damaged memory, and replicas that compute wrong results.
+- Bounded memory, the client libraries, proxies, certificate rotation, `upgrade finalize`, and data of earlier releases.
+- A failed command that no replica still had in its feed is compared only with its retries. A failure passes if the model has its cause up to 1 s later, since reads also advance an event's time.
+- Commands of `bench` are not checked: it is stopped at the end of the faults. Ownership queries after an event's archiving are skipped.
