@@ -61,6 +61,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [How an import resumes and yields](import-pacing.md)
 - [Bounding incomplete requests](incomplete-input.md)
 - [Checkpoints of a large state](incremental-checkpoints.md)
+- [The independent check of 0.5.0](independent-check.md)
 - [A graph over instances, with early execution](instance-graph.md)
 - [Retries that join another attempt](joining.md)
 - [JVM options for replicas and client commands](jvm-options.md)
