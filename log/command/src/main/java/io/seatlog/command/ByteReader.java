@@ -52,18 +52,28 @@ public final class ByteReader {
 
     public long readVarint() {
         int start = position;
-        if (start < limit && data.length - start >= Long.BYTES) {
-            if (data[start] >= 0) {
-                position = start + 1;
-                return data[start];
-            }
-            // Decoding a whole word avoids a mispredicted branch on the length.
+        if (start < limit && data[start] >= 0) {
+            position = start + 1;
+            return data[start];
+        }
+        return readLongVarint();
+    }
+
+    /** Decoding a whole word avoids a mispredicted branch on the length. */
+    private long readLongVarint() {
+        int start = position;
+        if (data.length - start >= Long.BYTES) {
             long word = Long.reverseBytes((long) ByteWriter.LONG_VIEW.get(data, start));
             long finalByteFlags = ~word & VARINT_CONTINUATION_BITS;
             int end = start + (Long.numberOfTrailingZeros(finalByteFlags) >>> 3) + 1;
             if (finalByteFlags != 0 && end <= limit) {
                 position = end;
                 return Long.compress(word & (finalByteFlags ^ (finalByteFlags - 1)), ~VARINT_CONTINUATION_BITS);
+            }
+            // Random IDs have 9 bytes.
+            if (end <= limit && data[end - 1] >= 0) {
+                position = end;
+                return Long.compress(word, ~VARINT_CONTINUATION_BITS) | (long) data[end - 1] << (7 * Long.BYTES);
             }
         }
         return readVarintBytewise();

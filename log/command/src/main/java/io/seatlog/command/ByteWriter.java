@@ -42,21 +42,30 @@ public final class ByteWriter {
     }
 
     public void writeVarint(long value) {
+        if (value >>> 7 == 0) {
+            writeByte((int) value);
+        } else {
+            writeLongVarint(value);
+        }
+    }
+
+    /** Writing a whole word avoids a mispredicted branch on the length. */
+    private void writeLongVarint(long value) {
         ensureCapacity(MAX_VARINT_BYTES);
-        if (value >>> 7 != 0 && value >>> (7 * Long.BYTES) == 0) {
-            // Writing a whole word avoids a mispredicted branch on the length.
-            int lastIndex = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7;
+        long word = Long.expand(value, ~VARINT_CONTINUATION_BITS);
+        long remainder = value >>> (7 * Long.BYTES);
+        if (remainder == 0) {
+            int lastIndex = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word)) >>> 3;
             long continuationBits = VARINT_CONTINUATION_BITS & ((1L << (Byte.SIZE * lastIndex)) - 1);
-            long word = Long.expand(value, ~VARINT_CONTINUATION_BITS) | continuationBits;
-            LONG_VIEW.set(data, length, Long.reverseBytes(word));
+            LONG_VIEW.set(data, length, Long.reverseBytes(word | continuationBits));
             length += lastIndex + 1;
-            return;
+        } else {
+            LONG_VIEW.set(data, length, Long.reverseBytes(word | VARINT_CONTINUATION_BITS));
+            // The top bit of the value is also the ninth byte's continuation bit.
+            data[length + Long.BYTES] = (byte) remainder;
+            data[length + Long.BYTES + 1] = 1;
+            length += Long.BYTES + 1 + (int) (remainder >>> 7);
         }
-        while ((value & ~0x7FL) != 0) {
-            data[length++] = (byte) (value | 0x80);
-            value >>>= 7;
-        }
-        data[length++] = (byte) value;
     }
 
     /** Writes a zigzag varint, which is short for small values of either sign. */
