@@ -10,6 +10,7 @@ import io.seatlog.catalog.CatalogCommand.ImportCarts;
 import io.seatlog.catalog.CatalogCommand.Release;
 import io.seatlog.catalog.CatalogCommand.RetireLimitGroup;
 import io.seatlog.catalog.CatalogCommand.Transfer;
+import io.seatlog.command.Command;
 import java.util.Arrays;
 import java.util.List;
 
@@ -97,8 +98,8 @@ public final class CatalogKeys {
         return this;
     }
 
-    /** The most frequent commands need no sorting. */
-    private CatalogKeys setKeys(long eventId, long cartId, long owner) {
+    /** Like {@link #load} for a cart command with one event and one owner, whose keys need no sorting. */
+    public CatalogKeys setKeys(long eventId, long cartId, long owner) {
         keys[0] = getEventKey(eventId);
         keys[1] = getCartKey(cartId);
         keys[2] = getOwnerKey(owner);
@@ -153,6 +154,15 @@ public final class CatalogKeys {
     /** Returns the backing array, which is valid up to {@link #getCount} and until the next {@link #load}. */
     public long[] getArray() {
         return keys;
+    }
+
+    /** Returns whether {@code command} has exactly these keys. */
+    public boolean areKeysOf(Command command) {
+        boolean areEqual = keyCount == command.getKeyCount();
+        for (int index = 0; areEqual && index < keyCount; index++) {
+            areEqual = keys[index] == command.getKey(index);
+        }
+        return areEqual;
     }
 
     public int getCount() {

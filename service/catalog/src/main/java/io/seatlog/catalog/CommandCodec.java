@@ -160,12 +160,17 @@ public final class CommandCodec {
      * @throws IllegalArgumentException if it is malformed, or a field is out of range
      */
     public static CatalogCommand readPayload(ByteReader payload) {
-        CatalogOperation operation = getConstant(OPERATIONS, payload.readByte() - CATALOG_FLAG, "operation");
+        CatalogOperation operation = readOperation(payload);
         CatalogCommand command = operation == CatalogOperation.IMPORT_CARTS
                 ? new ImportCarts(readList(payload, CommandCodec::readSoldCart))
                 : readFields(operation, payload.readVarint(), payload);
         Fields.checkEnd(payload);
         return command;
+    }
+
+    /** Reads the first byte of a payload. */
+    public static CatalogOperation readOperation(ByteReader payload) {
+        return getConstant(OPERATIONS, payload.readByte() - CATALOG_FLAG, "operation");
     }
 
     private static CatalogCommand readFields(CatalogOperation operation, long id, ByteReader input) {

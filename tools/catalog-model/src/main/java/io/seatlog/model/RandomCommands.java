@@ -56,10 +56,10 @@ public final class RandomCommands {
     private final int streamIndex;
     private final int streamCount;
     private final long eventOffset;
-    private final int ownerCount;
     private final long maxTtlMs;
     private final List<KnownCart> carts = new ArrayList<>();
     private final List<CatalogCommand> history = new ArrayList<>();
+    private int ownerCount;
     private long lastEventId;
     private long lastCartId;
 
@@ -75,6 +75,11 @@ public final class RandomCommands {
         this.random = random;
         this.maxTtlMs = maxTtlMs;
         ownerCount = random.nextInt(2, 30);
+    }
+
+    RandomCommands withOwnerCount(int count) {
+        ownerCount = count;
+        return this;
     }
 
     public CatalogCommand drawCommand(long nowMs) {

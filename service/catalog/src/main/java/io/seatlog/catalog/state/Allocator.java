@@ -117,14 +117,18 @@ final class Allocator {
         if (offset < 0) {
             return UNALLOCATED;
         }
-        long packedItem = PackedItem.packItem(event.getSlot(), offset, count, pool)
-                | (event.getGroupSlot() == 0 ? 0 : PackedItem.CHARGED);
-        seats.layout.expectSection(section);
-        seats.takeItem(packedItem, isSold);
+        long packedItem = packNewItem(event, offset, count, pool);
+        seats.changeItem(packedItem, section, isSold, true);
         return packedItem;
     }
 
-    private static int findFreeOffset(EventSeats seats, int pool, int section, int firstSeat, int count) {
+    static long packNewItem(Event event, int offset, int count, int pool) {
+        return PackedItem.packItem(event.getSlot(), offset, count, pool)
+                | (event.getGroupSlot() == 0 ? 0 : PackedItem.CHARGED);
+    }
+
+    /** Returns -1 if the seats are not available. */
+    static int findFreeOffset(EventSeats seats, int pool, int section, int firstSeat, int count) {
         int start = seats.layout.getStart(section);
         if (firstSeat != Item.NO_SEAT) {
             return seats.isRangeFree(pool, start + firstSeat, count) ? start + firstSeat : -1;

@@ -44,6 +44,26 @@ final class Cart {
 
     int itemCount;
 
+    /** Makes this a new cart without items. */
+    void startCart(long newCartId, long newOwner, long nowMs, CartState newState) {
+        slot = 0;
+        cartId = newCartId;
+        createdAtMs = nowMs;
+        keepUntilMs = nowMs;
+        owner = newOwner;
+        version = 1;
+        state = newState;
+        deadlineMs = 0;
+        isCredited = false;
+        itemCount = 0;
+    }
+
+    void startHold(long newCartId, long newOwner, long nowMs, long newDeadlineMs, long notAfterMs) {
+        startCart(newCartId, newOwner, nowMs, CartState.HELD);
+        deadlineMs = newDeadlineMs;
+        keepUntilMs = notAfterMs != 0 ? notAfterMs + 1 : nowMs + GRACE_MS;
+    }
+
     boolean wasSold() {
         return state == CartState.SOLD || state == CartState.REFUNDED;
     }

@@ -85,6 +85,15 @@ final class CartCells {
                 : Long.compare(cartId, page[offset + CART_ID]);
     }
 
+    /** Verifies the cell only if its ID differs. */
+    boolean hasCartId(int slot, long cartId) {
+        return peekCartId(slot) == cartId || cells.verifyCell(slot)[cells.getOffset(slot) + CART_ID] == cartId;
+    }
+
+    long readOwner(int slot) {
+        return cells.verifyCell(slot)[cells.getOffset(slot) + OWNER];
+    }
+
     /** Returns false if the slot is free. */
     boolean loadCart(int slot, Cart cart) {
         long[] page = cells.verifyCell(slot);
@@ -144,12 +153,25 @@ final class CartCells {
         page[offset + OWNER] = cart.owner;
         page[offset + FIRST_ITEM] = cart.items[0];
         page[offset + TIMES] = cart.createdAtMs << KEEP_BITS | (cart.keepUntilMs - cart.createdAtMs);
-        page[offset + STATUS] = cart.deadlineMs << DEADLINE_SHIFT | (long) cart.itemCount << 4 | cart.state.ordinal();
+        page[offset + STATUS] = packStatus(cart);
 
         page[offset + VERSION] =
                 cart.version << Integer.SIZE | (cart.itemCount > 1 ? writeExtensions(cart, freeSlots) : 0);
         cells.sealCell(cart.slot);
         storeCredit(cart);
+    }
+
+    private static long packStatus(Cart cart) {
+        return cart.deadlineMs << DEADLINE_SHIFT | (long) cart.itemCount << 4 | cart.state.ordinal();
+    }
+
+    /** Like {@link #replaceCart} for a cart with one item, of which only the state, the deadline and the version have changed. */
+    void storeStatus(Cart cart) {
+        long[] page = cells.getPage(cart.slot);
+        int offset = cells.getOffset(cart.slot);
+        page[offset + STATUS] = packStatus(cart);
+        page[offset + VERSION] = cart.version << Integer.SIZE;
+        cells.sealCell(cart.slot);
     }
 
     void storeCredit(Cart cart) {

@@ -99,22 +99,8 @@ final class CartExecutor {
         if (notAfterMs > named.getTimeMs() + CatalogLimits.MAX_NOT_AFTER_LEAD_MS) {
             return new Failure(CatalogStatus.NOT_AFTER_TOO_FAR);
         }
-        long keepUntilMs = notAfterMs != 0 ? notAfterMs + 1 : named.getTimeMs() + Cart.GRACE_MS;
-        startCart(request.getCartId(), request.getOwner(), CartState.HELD, deadlineMs, keepUntilMs);
+        cart.startHold(request.getCartId(), request.getOwner(), named.getTimeMs(), deadlineMs, notAfterMs);
         return createCart(request, channel);
-    }
-
-    private void startCart(long cartId, long owner, CartState state, long deadlineMs, long keepUntilMs) {
-        cart.slot = 0;
-        cart.cartId = cartId;
-        cart.createdAtMs = named.getTimeMs();
-        cart.keepUntilMs = keepUntilMs;
-        cart.owner = owner;
-        cart.version = 1;
-        cart.state = state;
-        cart.deadlineMs = deadlineMs;
-        cart.isCredited = false;
-        cart.itemCount = 0;
     }
 
     private @Nullable Failure createCart(CartRequest request, String channel) {
@@ -165,7 +151,7 @@ final class CartExecutor {
                     ? CatalogStatus.ALREADY_PURCHASED
                     : CatalogStatus.CART_EXISTS;
         }
-        startCart(soldCart.cartId(), soldCart.owner(), CartState.SOLD, 0, nowMs);
+        cart.startCart(soldCart.cartId(), soldCart.owner(), nowMs, CartState.SOLD);
         Failure failure = createCart(request, "");
         return failure == null ? CatalogStatus.OK : failure.status();
     }

@@ -1,5 +1,6 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.catalog.CatalogKeys;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
@@ -81,6 +82,23 @@ final class CartIndex {
             }
             if (getHash(entry) == hash) {
                 return (position + 1L) << SLOT_BITS | getSlot(entry);
+            }
+        }
+    }
+
+    /** Returns the slot of the only cart with this ID, whose cell the caller must verify; 0 if there is none, or -1 if there are several. */
+    int findOnlyCart(long cartId, CartCells cells) {
+        int hash = CatalogKeys.hashId(cartId);
+        long[] segment = segments[getSegmentIndex(hash)];
+        int mask = segment.length - 2;
+        int foundSlot = 0;
+        for (int position = Segments.computeHome(hash, mask + 1); ; position = (position + 1) & mask) {
+            long entry = Parity.getLong(segment, 1 + position);
+            if (entry == 0) {
+                return foundSlot;
+            }
+            if (getHash(entry) == hash && cells.hasCartId(getSlot(entry), cartId)) {
+                foundSlot = foundSlot == 0 ? getSlot(entry) : -1;
             }
         }
     }

@@ -10,6 +10,7 @@ import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.SoldCart;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A reusable view of a cart command as consecutive words, which the executing core reads without following a reference. A header precedes two
@@ -32,9 +33,22 @@ final class CartRequest {
     private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
     private static final long HAS_CHANNEL = 1L << 62;
     private static final CatalogOperation[] OPERATIONS = CatalogOperation.values();
+    private static final int SIMPLE_OPERATIONS = createMask(
+            CatalogOperation.HOLD,
+            CatalogOperation.EXTEND,
+            CatalogOperation.RELEASE,
+            CatalogOperation.PURCHASE,
+            CatalogOperation.READ_CART);
 
     private long[] words = {};
     private int offset;
+
+    /** Returns one bit per operation, by its ordinal. */
+    static int createMask(CatalogOperation... operations) {
+        return Stream.of(operations)
+                .mapToInt(operation -> 1 << operation.ordinal())
+                .sum();
+    }
 
     static void writeRequest(LongList output, CartCommand command) {
         if (command instanceof Hold hold) {
@@ -62,6 +76,27 @@ final class CartRequest {
         writeItems(output, cart.items());
     }
 
+    /** @param itemWord from {@link #packItem}, or 0 for a listed event */
+    static void writeSimpleRequest(
+            LongList output,
+            int operationOrdinal,
+            long cartId,
+            long owner,
+            long condition,
+            long argument,
+            long eventId,
+            long itemWord) {
+        int start = output.addWords(HEADER_WORDS + 2);
+        long[] target = output.getArray();
+        target[start + SHAPE] = packFields(operationOrdinal, itemWord == 0 ? 1 : 0, 1);
+        target[start + CART_ID] = cartId;
+        target[start + OWNER] = owner;
+        target[start + CONDITION] = condition;
+        target[start + ARGUMENT] = argument;
+        target[start + HEADER_WORDS] = eventId;
+        target[start + HEADER_WORDS + 1] = itemWord;
+    }
+
     static String getChannel(CartCommand command) {
         return command instanceof Hold hold
                 ? hold.channel()
@@ -85,8 +120,12 @@ final class CartRequest {
     private static void writeItems(LongList output, List<Item> items) {
         for (int index = 0; index < items.size(); index++) {
             Item item = items.get(index);
-            output.addValues(item.event(), packFields(item.section() + 1, item.firstSeat() + 1, item.count()));
+            output.addValues(item.event(), packItem(item.section(), item.firstSeat(), item.count()));
         }
+    }
+
+    static long packItem(long section, long firstSeat, long count) {
+        return packFields(section + 1, firstSeat + 1, count);
     }
 
     private static long packFields(long high, long middle, long low) {
@@ -108,6 +147,15 @@ final class CartRequest {
 
     int getOperationOrdinal() {
         return (int) (words[offset + SHAPE] >>> (2 * FIELD_BITS)) & 0xFF;
+    }
+
+    /** Returns whether {@link SimpleCartExecutor} has the operation, and the request has one reference and no channel. */
+    boolean isSimple() {
+        return isSimple(getOperationOrdinal()) && (words[offset + SHAPE] & (HAS_CHANNEL | FIELD_MASK)) == 1;
+    }
+
+    static boolean isSimple(int operationOrdinal) {
+        return (SIMPLE_OPERATIONS >>> operationOrdinal & 1) != 0;
     }
 
     boolean hasChannel() {

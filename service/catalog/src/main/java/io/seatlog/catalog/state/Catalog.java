@@ -118,6 +118,14 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         return new ScheduledCommands(maxCount, tables.getShardMask(), tables.laneRunner.getMinLaneSize());
     }
 
+    ScheduledCommands createSchedule(int maxCount, LongList words) {
+        return new ScheduledCommands(maxCount, tables.getShardMask(), tables.laneRunner.getMinLaneSize(), words);
+    }
+
+    boolean hasAccessListeners() {
+        return tables.accessListeners != null;
+    }
+
     void executeSchedule(ScheduledCommands commands) {
         commands.getWindows().forEach(this::executeWindow);
     }

@@ -18,9 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class CatalogProcessor implements BatchProcessor {
     static final Failure INVALID = new Failure(CatalogStatus.INVALID);
 
+    private static final int MAX_KEPT_WORDS = 1 << 16;
+
     private final Catalog catalog;
     private final CatalogKeys keys = new CatalogKeys();
+    private final SimpleCommandReader simpleReader = new SimpleCommandReader();
     private final BitSet invalidPositions = new BitSet();
+    private LongList words = new LongList(0);
     private @Nullable ScheduledCommands scheduled;
 
     CatalogProcessor(Catalog catalog) {
@@ -35,11 +39,7 @@ final class CatalogProcessor implements BatchProcessor {
         } catch (IllegalArgumentException _) {
             return null;
         }
-        boolean hasKeys = keys.load(decoded).getCount() == command.getKeyCount();
-        for (int index = 0; hasKeys && index < keys.getCount(); index++) {
-            hasKeys = keys.getArray()[index] == command.getKey(index);
-        }
-        return hasKeys ? decoded : null;
+        return keys.load(decoded).areKeysOf(command) ? decoded : null;
     }
 
     static long clampTime(long timeMs) {
@@ -48,16 +48,24 @@ final class CatalogProcessor implements BatchProcessor {
 
     @Override
     public void prepareCommands(NewCommands commands) {
-        ScheduledCommands schedule = catalog.createSchedule(commands.getCount());
+        ScheduledCommands schedule = catalog.createSchedule(commands.getCount(), words);
         long timestampMs = clampTime(commands.getTimestampMicros() / 1000);
         invalidPositions.clear();
         for (int position = 0; position < commands.getCount(); position++) {
             Command command = commands.moveTo(position);
+            long startMs = clampTime(command.getStartMillis(timestampMs));
+            if (simpleReader.tryReadCommand(command, keys)) {
+                schedule.addSimpleCommand(simpleReader, keys, timestampMs, startMs);
+                if (catalog.hasAccessListeners()) {
+                    schedule.setLastCommand(CommandCodec.readPayload(command.readPayload()));
+                }
+                continue;
+            }
             CatalogCommand decoded = decodeCommand(command, keys);
             if (decoded == null) {
                 invalidPositions.set(position);
             } else {
-                schedule.addCommand(decoded, keys, timestampMs, clampTime(command.getStartMillis(timestampMs)));
+                schedule.addCommand(decoded, keys, timestampMs, startMs);
             }
         }
         schedule.endWindow();
@@ -82,5 +90,8 @@ final class CatalogProcessor implements BatchProcessor {
             commands.endResult();
         }
         scheduled = null;
+        if (words.getArray().length > MAX_KEPT_WORDS) {
+            words = new LongList(0);
+        }
     }
 }

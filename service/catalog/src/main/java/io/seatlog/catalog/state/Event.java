@@ -132,6 +132,10 @@ final class Event {
         return opensAtMs > nowMs ? EventState.CLOSED : STATES[stateOrdinal];
     }
 
+    boolean isOpen(long nowMs) {
+        return opensAtMs <= nowMs && stateOrdinal == EventState.OPEN.ordinal();
+    }
+
     /** Returns the state from the opening time on. */
     EventState getFinalState() {
         return STATES[stateOrdinal];

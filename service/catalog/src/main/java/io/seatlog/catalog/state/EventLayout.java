@@ -21,8 +21,8 @@ final class EventLayout {
 
     private final int[] rowStarts;
 
-    /** A command looks up the same section several times. Only a guess, so any thread may change it. */
-    private int lastSection;
+    /** 2^32 divided by the first section's capacity, for a guess of {@link #findSection}. */
+    private final long inverseCapacity;
 
     EventLayout(List<Section> definitions) {
         int listedRowCount = definitions.stream()
@@ -43,6 +43,7 @@ final class EventLayout {
             offset += section.capacity();
         }
         setSection(definitions.size(), offset, 0, rowIndex);
+        inverseCapacity = Math.ceilDiv(1L << Integer.SIZE, getCapacity(0));
     }
 
     private void setSection(int section, int offset, long rowLength, long rowIndex) {
@@ -112,7 +113,7 @@ final class EventLayout {
     }
 
     int findSection(int offset) {
-        int section = lastSection;
+        int section = Math.min((int) ((offset * inverseCapacity) >>> Integer.SIZE), getSectionCount() - 1);
         if (getStart(section) <= offset && offset < getStart(section + 1)) {
             return section;
         }
@@ -120,13 +121,7 @@ final class EventLayout {
         for (int count = getSectionCount(); count > 1; count -= count / 2) {
             section += (count / 2) & ((getStart(section + count / 2) - offset - 1) >> 31);
         }
-        lastSection = section;
         return section;
-    }
-
-    /** Announces the result of the next {@link #findSection}. */
-    void expectSection(int section) {
-        lastSection = section;
     }
 
     long countBytes() {

@@ -289,19 +289,16 @@ final class EventSeats {
     }
 
     void changeItem(long item, boolean isSold, boolean isTaken) {
+        changeItem(item, layout.findSection(PackedItem.getOffset(item)), isSold, isTaken);
+    }
+
+    void changeItem(long item, int section, boolean isSold, boolean isTaken) {
         int offset = PackedItem.getOffset(item);
         int count = PackedItem.getCount(item);
-        int section = layout.findSection(offset);
         int difference = isTaken ? count : -count;
         addCounts(section, isSold ? 0 : difference, isSold ? difference : 0);
         if (layout.isGeneral(section)) {
-            int pool = PackedItem.getPool(item);
-            if (pool != 0) {
-                Parity.addLong(channels.get(pool - 1).takenCounts, section, difference);
-            }
-            if (isTaken && countFreeGeneral(pool, section) < 0) {
-                throw new IllegalStateException("section " + section + " is oversold in pool " + pool);
-            }
+            changeGeneralPool(PackedItem.getPool(item), section, difference);
             return;
         }
         if (takenSeats == SeatBitmap.EMPTY) {
@@ -311,8 +308,17 @@ final class EventSeats {
         if (isSold) {
             changeSoldSeats(offset, count, isTaken);
         }
-        if (!isTaken) {
+        if (!isTaken && rowBounds != null) {
             raiseBounds(section, offset, count);
+        }
+    }
+
+    private void changeGeneralPool(int pool, int section, int difference) {
+        if (pool != 0) {
+            Parity.addLong(channels.get(pool - 1).takenCounts, section, difference);
+        }
+        if (difference > 0 && countFreeGeneral(pool, section) < 0) {
+            throw new IllegalStateException("section " + section + " is oversold in pool " + pool);
         }
     }
 
@@ -325,9 +331,12 @@ final class EventSeats {
 
     /** Turns a held item into a sold one. */
     void sellItem(long item) {
+        sellItem(item, layout.findSection(PackedItem.getOffset(item)));
+    }
+
+    void sellItem(long item, int section) {
         int offset = PackedItem.getOffset(item);
         int count = PackedItem.getCount(item);
-        int section = layout.findSection(offset);
         addCounts(section, -count, count);
         if (!layout.isGeneral(section)) {
             changeSoldSeats(offset, count, true);

@@ -12,11 +12,14 @@ final class Lane {
     /** With 250,000 events, two lanes for the less busy ones ended later than the first lane. */
     static final int COUNT = LaneRunner.MAX_COMMAND_LANES;
 
+    private static final int MAX_GROUP_SIZE = 3 * Prefetching.WINDOW_SIZE / 2;
+
     final LaneWriter writer;
     final Occupancy occupancy;
     final TicketLimits limits;
 
     private final CatalogTables tables;
+    private final SimpleCartExecutor simpleExecutor;
     private final CartExecutor cartExecutor;
     private final EventExecutor eventExecutor;
     private final Prefetcher prefetcher;
@@ -28,6 +31,7 @@ final class Lane {
         writer = new LaneWriter(tables, laneIndex > 0);
         occupancy = new Occupancy(tables, writer);
         limits = new TicketLimits(tables, writer);
+        simpleExecutor = new SimpleCartExecutor(tables, occupancy, limits, writer);
         cartExecutor = new CartExecutor(
                 tables, new NamedEvents(tables.events, occupancy, laneIndex), occupancy, limits, writer);
         eventExecutor = new EventExecutor(tables, occupancy, writer, onGroupRetired);
@@ -36,8 +40,10 @@ final class Lane {
 
     void executeWork(LaneWork work) {
         ByteWriter output = work.startResults();
-        for (int start = 0; start < work.getCount(); start += Prefetching.WINDOW_SIZE) {
-            int end = Math.min(work.getCount(), start + Prefetching.WINDOW_SIZE);
+        // A short last group would wait as long for each level of references as a full one.
+        int groupSize = Math.ceilDiv(work.getCount(), 1 + work.getCount() / MAX_GROUP_SIZE);
+        for (int start = 0; start < work.getCount(); start += groupSize) {
+            int end = Math.min(work.getCount(), start + groupSize);
             prefetcher.prefetchCommands(work, start, end, request);
             for (int index = start; index < end; index++) {
                 executeCommand(work, index, output);
@@ -55,6 +61,10 @@ final class Lane {
         long timestampMs = work.getTimestampMs(index);
         if (work.isCartCommand(index)) {
             request.moveTo(work.words, work.getRequestOffset(index));
+            if (request.isSimple()
+                    && simpleExecutor.tryExecuteRequest(request, timestampMs, work.getStartMs(index), output)) {
+                return;
+            }
             String channel = request.hasChannel() ? CartRequest.getChannel((CartCommand) work.getCommand(index)) : "";
             cartExecutor.executeRequest(request, channel, timestampMs, work.getStartMs(index), output);
             return;

@@ -41,16 +41,23 @@ final class LaneWork {
 
     /** Appends a cart command's request, or one for each cart of an import. */
     static void writeCommand(LongList output, CatalogCommand command, int position, long timestampMs, long startMs) {
-        output.addValues(timestampMs, startMs);
         if (command instanceof CatalogCommand.CartCommand cartCommand) {
-            output.addValue(3L << Integer.SIZE | position);
+            startCartCommand(output, position, timestampMs, startMs);
             CartRequest.writeRequest(output, cartCommand);
         } else if (command instanceof CatalogCommand.ImportCarts importCarts) {
+            output.addValues(timestampMs, startMs);
             output.addValue((long) importCarts.carts().size() << (Integer.SIZE + 1) | position);
             importCarts.carts().forEach(cart -> CartRequest.writeRequest(output, cart));
         } else {
+            output.addValues(timestampMs, startMs);
             output.addValue(position);
         }
+    }
+
+    /** Appends what precedes the request. */
+    static void startCartCommand(LongList output, int position, long timestampMs, long startMs) {
+        output.addValues(timestampMs, startMs);
+        output.addValue(3L << Integer.SIZE | position);
     }
 
     /** @param offset where {@link #writeCommand} has started */
@@ -62,6 +69,7 @@ final class LaneWork {
         return count;
     }
 
+    /** Not for one from {@link ScheduledCommands#addSimpleCommand}, unless the catalog has access listeners. */
     CatalogCommand getCommand(int index) {
         return commands[(int) words[offsets[index] + POSITION]];
     }

@@ -60,6 +60,10 @@ final class LaneWriter {
         changedCarts.pushValue(cart.slot);
     }
 
+    void markCart(int slot) {
+        changedCarts.pushValue(slot);
+    }
+
     void markStatus(Event event) {
         changedEvents.pushValue(event.getSlot());
     }

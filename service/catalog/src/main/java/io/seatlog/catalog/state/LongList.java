@@ -23,6 +23,13 @@ final class LongList {
         size += 2;
     }
 
+    /** Appends {@code count} words for the caller to set, and returns the index of the first. */
+    int addWords(int count) {
+        ensureCapacity(count);
+        size += count;
+        return size - count;
+    }
+
     private void ensureCapacity(int count) {
         if (words.length - size < count) {
             words = Arrays.copyOf(words, 2 * (size + count));

@@ -79,6 +79,17 @@ final class OwnerIndex {
         return pages[pageIndex];
     }
 
+    boolean containsOwner(long owner) {
+        for (int node = getRoot(CatalogKeys.hashId(owner)); node != 0; ) {
+            long nodeOwner = cells.readOwner(node);
+            if (nodeOwner == owner) {
+                return true;
+            }
+            node = cells.getLink(node, owner < nodeOwner ? LEFT : RIGHT);
+        }
+        return false;
+    }
+
     /** Requires that the cart's links are 0. */
     void addCart(long owner, long cartId, int slot) {
         int ownerHash = CatalogKeys.hashId(owner);
@@ -98,9 +109,12 @@ final class OwnerIndex {
         int ownerHash = CatalogKeys.hashId(owner);
         int left = cells.getLink(slot, LEFT);
         int right = cells.getLink(slot, RIGHT);
-        int replacement = left == 0 || right == 0 ? left | right : mergeTrees(left, right);
-        cells.setLink(slot, LEFT, 0);
-        cells.setLink(slot, RIGHT, 0);
+        int replacement = 0;
+        if ((left | right) != 0) {
+            replacement = mergeTrees(left, right);
+            cells.setLink(slot, LEFT, 0);
+            cells.setLink(slot, RIGHT, 0);
+        }
         int node = getRoot(ownerHash);
         if (node == slot) {
             setRoot(ownerHash, replacement);

@@ -2,7 +2,6 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogOperation;
-import java.util.stream.Stream;
 
 /**
  * Loads the memory that the next commands will use. Each loop is short and has no unpredictable branch, so that its cache misses overlap. It
@@ -12,8 +11,8 @@ final class Prefetcher {
     private static final int CAPACITY = EventPrefetcher.CAPACITY;
 
     // One bit per operation.
-    private static final int CREATING = createMask(CatalogOperation.HOLD, CatalogOperation.IMPORT_CARTS);
-    private static final int SELLING = createMask(
+    private static final int CREATING = CartRequest.createMask(CatalogOperation.HOLD, CatalogOperation.IMPORT_CARTS);
+    private static final int SELLING = CartRequest.createMask(
             CatalogOperation.PURCHASE,
             CatalogOperation.REFUND,
             CatalogOperation.TRANSFER,
@@ -55,12 +54,6 @@ final class Prefetcher {
         this.writer = writer;
         store = tables.carts.store;
         eventPrefetcher = new EventPrefetcher(tables.events);
-    }
-
-    private static int createMask(CatalogOperation... operations) {
-        return Stream.of(operations)
-                .mapToInt(operation -> 1 << operation.ordinal())
-                .sum();
     }
 
     /** Prefetches for the commands of {@code work} from {@code start} to {@code end}, exclusive. */

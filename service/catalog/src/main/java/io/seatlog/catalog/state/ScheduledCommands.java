@@ -36,13 +36,19 @@ final class ScheduledCommands {
     private List<LaneWork> readWindow = List.of();
 
     ScheduledCommands(int maxCount, int shardMask, int minLaneSize) {
+        this(maxCount, shardMask, minLaneSize, new LongList(TYPICAL_COMMAND_WORDS * maxCount));
+    }
+
+    /** @param words a buffer that no other schedule uses any longer */
+    ScheduledCommands(int maxCount, int shardMask, int minLaneSize, LongList words) {
         this.minLaneSize = minLaneSize;
         this.shardMask = shardMask;
         scheduler = maxCount < 2 * minLaneSize
                 ? null
                 : new LaneScheduler(
                         shardMask, Math.ceilDiv(maxCount, Math.ceilDiv(maxCount, LaneScheduler.MAX_WINDOW_SIZE)));
-        words = new LongList(TYPICAL_COMMAND_WORDS * maxCount);
+        this.words = words;
+        words.clearValues();
         commands = new CatalogCommand[maxCount];
         offsets = new int[maxCount];
         lanes = new byte[maxCount];
@@ -63,6 +69,24 @@ final class ScheduledCommands {
         } else if (scheduler != null) {
             scheduler.addCommand(keys);
         }
+    }
+
+    /** Like {@link #addCommand} for the command that {@code reader} has read. */
+    void addSimpleCommand(SimpleCommandReader reader, CatalogKeys keys, long timestampMs, long startMs) {
+        if (scheduler != null) {
+            if (scheduler.isFull()) {
+                endWindow();
+            }
+            scheduler.addCommand(keys);
+        }
+        offsets[count] = words.getSize();
+        LaneWork.startCartCommand(words, count++, timestampMs, startMs);
+        reader.writeRequest(words);
+    }
+
+    /** Supplies the object that {@link #addSimpleCommand} has omitted. */
+    void setLastCommand(CatalogCommand command) {
+        commands[count - 1] = command;
     }
 
     /** Must follow the last {@link #addCommand}. */

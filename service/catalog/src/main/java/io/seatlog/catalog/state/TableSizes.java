@@ -35,9 +35,9 @@ record TableSizes(
     /** A catalog that is half sold has about one cart per four seats. */
     private static final int SEATS_PER_SOLD_BUCKET = 4;
 
-    private static final int SEATS_PER_HELD_BUCKET = 16;
+    private static final int SEATS_PER_HELD_BUCKET = 4;
     private static final int MIN_BUCKET_COUNT = 2 * Segments.SHARD_COUNT;
-    private static final int MAX_HELD_BUCKET_COUNT = 1 << 20;
+    private static final int MAX_HELD_BUCKET_COUNT = 1 << 23;
 
     // Pages of 4 KiB and of 512 KiB.
     private static final int SMALL_PAGE_SHIFT = 6;

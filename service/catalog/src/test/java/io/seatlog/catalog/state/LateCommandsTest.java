@@ -68,6 +68,16 @@ class LateCommandsTest extends CatalogDriver {
     }
 
     @Test
+    void aHoldWhoseLimitItsOwnerHasReusedCannotBeBoughtWithAnEarlierTimestamp() {
+        createEvents(1, 2, 1, 2);
+        expect(OK, createHold(1, 42, bestSeats(1, 2)));
+        nowMs += TTL_MS;
+        expect(OK, createHold(2, 42, bestSeats(2, 2)));
+        nowMs -= TTL_MS;
+        expect(NOT_HELD, new Purchase(1, 42, FIRST, 0));
+    }
+
+    @Test
     void aRepetitionAfterADayOrAYearSaysWhy() {
         createEvents(0, 0, 1);
         LongStream.rangeClosed(1, 4).forEach(cartId -> buyCart(cartId, 1, bestSeats(1, 1)));

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * Measures the catalog alone under the platform workload: its heap, the time per command of each step, the cleanup and the checkpoints,
  * and the time of a restore.
  *
- * <p>Arguments: the number of events, the seconds of load at 600,000 commands/s, and any third to skip the restore. See journal/catalog-executor.md.
+ * <p>Arguments: the number of events, the seconds of load at 600,000 commands/s, and any third to skip the restore.
+ * {@code -Deven=true} spreads the commands evenly. See journal/catalog-executor.md.
  */
 final class CatalogBenchmark {
     private static final long START_MILLIS = 1_800_000_000_000L;
@@ -79,6 +80,7 @@ final class CatalogBenchmark {
                 (measureHeap() - emptyBytes) / seatCount);
         benchmark.runLoad(new PlatformWorkload(
                 platform,
+                PlatformTraffic.STEADY.withEvenSpread(Boolean.getBoolean("even")),
                 1,
                 PlatformWorkload.REFERENCE_RATE,
                 Duration.ZERO,
