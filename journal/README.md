@@ -93,6 +93,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Relaying around cut links](relaying.md)
 - [Writing each request ID once](request-ids-once.md)
 - [Keeping `requestTimeout` under a backlog](request-timeout.md)
+- [A restart at the peak](restart-at-the-peak.md)
 - [Comparing results between replicas](result-comparison.md)
 - [Old images of a retired epoch](retired-epochs.md)
 - [Runs of the scenarios](scenario-runs.md)
@@ -106,6 +107,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [How snapshots are laid out and paced](snapshot-layout.md)
 - [The highest rate](throughput.md)
 - [A late replica stamps ahead](timestamp-lead.md)
+- [A transfer that fetched every part twice](transfer-retransmissions.md)
 - [Longer turns where the quorum is near](turns-with-slack.md)
 - [Three leads on memory](unbounded-queues-and-failure-handler.md)
 - [Unsynced directory entries and file sizes](unsynced-directory-entries.md)

@@ -134,7 +134,7 @@ The power loss dropped the unsynced writes of the log only: checkpoints and the 
 In the even run, the load machine's host withheld 2 cores, and the generator was up to 1.4 s late.
 
 **The transfer wasted most of its link.** Sao Paulo received 33 to 43 MB/s throughout, but had only 3.3 GB of the checkpoint after 382 s. With no load at all, it gained 11 MB/s, and only in its last 25 s about 30.
-The cause was not found. Its host withheld 1.2 to 2.6 cores, and this limit drops or queues real packets, unlike the emulated one with which [the rebuild](full-size-runs.md) took 273 s. Count retransmissions and repair datagrams on such a link first.
+Its host withheld 1.2 to 2.6 cores. With an emulated limit, [the rebuild](full-size-runs.md) took 273 s. The fetcher [requested every part repeatedly](transfer-retransmissions.md) once one had been reordered.
 
 ### What stands in the way
 

@@ -1,0 +1,48 @@
+# A restart at the peak
+
+**Problem.** With 500 million seats, an idle replica needed 22 to 41 s to restart. One that was down for 10 s at 600,000 commands/s restored its state for 30 s,
+then needed a peer's checkpoint, and [did not serve within 60 s](where-the-time-goes.md#faults-and-an-even-spread). The target is 30 s.
+
+## Where the time went
+
+On a virtual machine with 8 vCPUs, after a power loss at the peak, from the CPU time of each thread per second:
+
+| Phase | Seconds | Limited by |
+|---|---|---|
+| The JVM's start | 2 | One thread |
+| Verifying the checkpoint, reading the log and rebuilding the request table | 4 | The disk, half of the time |
+| Restoring the records | 13 | All cores |
+| Deriving the seats and the owners' indexes | 9 | All cores: cache misses |
+| The unsold carts | 1 | One thread |
+| The backlog | 40 s of commands | The executor's rate, less the load |
+
+## The peers had truncated too much
+
+They kept 256 MiB of executed instances, which is 8 s of that load. The downtime and the start alone take 16 s. So the replica needed the changed records and the whole request table of 1.6 GB,
+restored a second time, and then had a backlog of over a minute.
+
+| Option | Verdict |
+|---|---|
+| Always keep 1 GiB | 0.75 GiB more RSS on every replica, for good |
+| Answer pulls from the log's files, which hold a retry window | No memory, but an index of the log, and reads on the protocol's path. Not built |
+| **Keep up to 1 GiB and 30 s, only while a peer lacks the oldest** | Chosen. The usual limit returns as soon as that peer has caught up, or needs a checkpoint anyway (`LaggardRetentionTest`) |
+
+## The restore
+
+One replica with 50,000 events was killed after 72 s at 600,000 commands/s, with a checkpoint of 2.2 GB. It then restarted on 4 cores of a busy machine.
+
+| Change | Restore, s | Its own gain in a profile |
+|---|---|---|
+| Before | 14.8 | |
+| Indexes from partitions | 11.6, 11.7 | From 0.84 to 0.48 of the time of the unchanged first phase, on a checkpoint without the peak |
+| One lookup per cart, and a prefetch of its free cell | 10.3, 9.3 | The carts' records take 22% less |
+
+**Partitions.** Each of 16 threads used to pick its carts from all cells, and then missed the cache on the cart, the event, its bitmaps and the owner's bucket. Now the cells are read in order,
+and 8 bytes per item and per owner are sorted into 512 partitions that fit the cache. Only a cart that is not the first of its bucket is read again. Eight rounds bound the partitions to about 3 bytes per cart.
+
+**The heap's margin.** It follows the allocation rate of 6 s, and a restore allocates 1 GB/s for longer than that. The heap never shrinks, so a restart left up to 3 GiB more RSS. Allocation now counts only while the replica serves.
+
+## Captures
+
+At the peak on separate machines, captures took 7.8% of the executors' samples, and the events' status records were 31% of that. Each slice drained every table, so the busy events were written again
+for as long as the carts took. A slice now stops at the first table that has more, and the events are prefetched.
