@@ -242,6 +242,9 @@ final class BenchCommand implements Callable<Integer> {
             description = "For platform: HTTP reads of section maps per second, at all readers together.")
     private double readRate;
 
+    @Option(names = "--feed", description = "For platform: follow the change feed, and check it against the history.")
+    private boolean hasFeedConsumer;
+
     /** Prints the phases of a run, and a line per second. */
     record ProgressPrinter(PrintWriter output) implements BenchListener {
         @Override
@@ -403,7 +406,7 @@ final class BenchCommand implements Callable<Integer> {
                 new ReaderSetup(
                         Objects.requireNonNullElse(readerCount, readRate > 0 && readerAddresses.isEmpty() ? 1 : 0),
                         readerAddresses.stream().map(HostAndPort::fromString).toList(),
-                        readRate));
+                        readRate, hasFeedConsumer));
     }
 
     private ClusterSource selectCluster(Scenario scenario) {

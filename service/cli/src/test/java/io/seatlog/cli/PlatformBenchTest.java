@@ -12,7 +12,9 @@ import io.seatlog.bench.check.CheckReport.Verdict;
 import io.seatlog.bench.client.ClientInterface;
 import io.seatlog.bench.client.ClientSetup;
 import io.seatlog.bench.fault.FaultSource;
+import io.seatlog.bench.read.ReaderSetup;
 import io.seatlog.bench.report.BenchReport;
+import io.seatlog.bench.report.FeedReport;
 import io.seatlog.bench.report.TextReport;
 import io.seatlog.bench.workload.WorkloadProfile;
 import java.nio.file.Path;
@@ -39,11 +41,12 @@ class PlatformBenchTest {
 
     private BenchReport runCleanLoad(ClusterSource source, ClientSetup clients) throws Exception {
         BenchReport report = Bench.runBenchmark(
-                new BenchOptions(LOAD, source, FaultSource.Fixed.NONE, Duration.ZERO, 1, clients),
+                new BenchOptions(LOAD, source, FaultSource.Fixed.NONE, Duration.ZERO, 1, clients, new ReaderSetup(0, List.of(), 0, true)),
                 new BenchListener() {});
         assertThat(report.check().verdict()).as(TextReport.formatReport(report)).isEqualTo(Verdict.CLEAN);
         assertThat(report.statusCounts()).containsEntry("INVALID", 0L);
         assertThat(report.successfulHoldsPerSecond()).isPositive();
+        assertThat(report.feed()).extracting(FeedReport::changes).isNotEqualTo(0L);
         return report;
     }
 

@@ -18,6 +18,7 @@ import io.seatlog.bench.load.GeneratorWarmup;
 import io.seatlog.bench.load.HeapReservation;
 import io.seatlog.bench.load.RegionLoad;
 import io.seatlog.bench.load.RunClock;
+import io.seatlog.bench.read.FeedConsumer;
 import io.seatlog.bench.read.ReadLoad;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.report.Breakdown;
@@ -152,6 +153,15 @@ final class BenchRun {
                 : null;
     }
 
+    private @Nullable FeedConsumer createFeedConsumer(OnlineChecker checker, ClientCredentials credentials)
+            throws IOException, InterruptedException {
+        return options.readers().hasFeedConsumer() && workload instanceof PlatformWorkload platform
+                ? new FeedConsumer(
+                        new ClientOptions(clientNetwork.createEndpoints(config.replicas().size() - 1)).withCredentials(credentials),
+                        checker.startFeedCheck(platform))
+                : null;
+    }
+
     /** Every reader that the faults have left running must become current unaided. */
     private void checkReaderRecovery(OnlineChecker checker) throws InterruptedException {
         for (String name : cluster.getReaders().listNames()) {
@@ -215,8 +225,9 @@ final class BenchRun {
                         generated.rate() * generated.traffic().peakFactor());
             }
             checker.loadInitialState(awaitReadyReplicas(loads));
-            try (ReadLoad reads = createReadLoad(plan, checker)) {
-                return runLoad(plan, loads, reads, checker, threads);
+            try (ReadLoad reads = createReadLoad(plan, checker);
+                    FeedConsumer feed = createFeedConsumer(checker, credentials)) {
+                return runLoad(plan, loads, reads, feed, checker, threads);
             }
         } finally {
             threads.shutdownNow();
@@ -367,6 +378,7 @@ final class BenchRun {
             RegionLoad.Plan plan,
             List<RegionLoad> loads,
             @Nullable ReadLoad reads,
+            @Nullable FeedConsumer feed,
             OnlineChecker checker,
             ExecutorService threads)
             throws IOException, InterruptedException {
@@ -429,6 +441,7 @@ final class BenchRun {
                     options.faults().dependsOnSeed() ? faults.formatCsv() : null,
                     plan,
                     readReport,
+                    feed == null ? null : feed.finishConsumption(checker.computeEndMicros()),
                     checker.finishCheck(listLiveReplicas(checker)));
         }
     }

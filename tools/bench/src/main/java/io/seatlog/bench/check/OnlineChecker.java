@@ -2,6 +2,7 @@ package io.seatlog.bench.check;
 
 import io.grpc.StatusException;
 import io.seatlog.bench.workload.PlatformCatalog;
+import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.client.ClientCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -29,6 +30,7 @@ public final class OnlineChecker implements AutoCloseable {
     private final HistoryChecker checker;
     private final List<HistoryFollower> followers;
     private @Nullable SectionReadChecker readChecker;
+    private @Nullable FeedChecker feedChecker;
 
     /**
      * @param addresses the gRPC address of each replica
@@ -59,6 +61,12 @@ public final class OnlineChecker implements AutoCloseable {
         readChecker = new SectionReadChecker(catalog, checker.findings);
         checker.replay.setReadChecker(readChecker);
         return readChecker;
+    }
+
+    /** Returns the checker of the change feed. Call at most once. */
+    public FeedChecker startFeedCheck(PlatformWorkload workload) {
+        feedChecker = new FeedChecker(workload, run.requestIds(), checker.ledger, checker.findings);
+        return feedChecker;
     }
 
     /** Copies the state of the first of {@code readyReplicas} into the model. Call before the first submission. */
@@ -100,14 +108,21 @@ public final class OnlineChecker implements AutoCloseable {
         checker.findings.addUnchecked(message);
     }
 
+    /** Returns a timestamp above those of all commands of the run. Call after the last reply. */
+    public long computeEndMicros() {
+        return FINAL_STATE_DELAY_MICROS
+                + followers.stream()
+                        .mapToLong(HistoryFollower::getLatestTimestampMicros)
+                        .reduce(System.currentTimeMillis() * 1000, Math::max);
+    }
+
     /** Compares the final state of each of {@code liveReplicas}, then all replies. Call after the last reply. */
     public CheckReport finishCheck(List<String> liveReplicas) throws InterruptedException {
-        long latestMicros = followers.stream()
-                .mapToLong(HistoryFollower::getLatestTimestampMicros)
-                .reduce(System.currentTimeMillis() * 1000, Math::max);
+        long endMicros = computeEndMicros();
+        long latestMicros = endMicros - FINAL_STATE_DELAY_MICROS;
         List<HistoryFollower> liveFollowers =
                 liveReplicas.stream().map(this::getFollower).toList();
-        liveFollowers.forEach(follower -> follower.requestState(latestMicros + FINAL_STATE_DELAY_MICROS));
+        liveFollowers.forEach(follower -> follower.requestState(endMicros));
         BooleanSupplier isFinished = () -> liveFollowers.stream()
                 .allMatch(follower -> follower.history.isStateCompared()
                         || follower.hasFailed()
@@ -127,8 +142,12 @@ public final class OnlineChecker implements AutoCloseable {
                 addUnchecked("the final state of " + follower.history.getName() + "; " + follower.describeStall());
             }
         }
-        if (readChecker != null && liveFollowers.stream().anyMatch(follower -> follower.history.isStateCompared())) {
+        boolean isReplayComplete = liveFollowers.stream().anyMatch(follower -> follower.history.isStateCompared());
+        if (readChecker != null && isReplayComplete) {
             readChecker.checkReads();
+        }
+        if (feedChecker != null && isReplayComplete) {
+            feedChecker.checkChanges();
         }
         return checker.createReport();
     }

@@ -12,6 +12,8 @@ public enum ViolationKind {
     REAL_TIME_ORDER,
     /** A read replica gave a section map that the history does not explain, too low an age, or an error such as 404. */
     WRONG_READ,
+    /** The change feed lacks a successful change, or has a repeated, failed or reordered one. */
+    WRONG_FEED,
     DUPLICATE_EXECUTION,
     /** An acknowledged command never executed, or a replica skipped a command that another executed. */
     MISSING_COMMAND,

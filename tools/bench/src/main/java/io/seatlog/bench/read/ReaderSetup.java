@@ -10,14 +10,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The read replicas of a run. Direct connections send their commands to them, and not to the voters.
+ * The read side of a run. Direct connections send their commands to its read replicas, and not to the voters.
  *
  * @param readerCount of the local readers
  * @param addresses the HTTP addresses of running readers, on any machines
  * @param readRate HTTP reads of section maps per second, at all readers together
+ * @param hasFeedConsumer whether the run follows and checks the change feed
  */
-public record ReaderSetup(int readerCount, List<HostAndPort> addresses, double readRate) {
-    public static final ReaderSetup NONE = new ReaderSetup(0, List.of(), 0);
+public record ReaderSetup(int readerCount, List<HostAndPort> addresses, double readRate, boolean hasFeedConsumer) {
+    public static final ReaderSetup NONE = new ReaderSetup(0, List.of(), 0, false);
 
     private static final int DEFAULT_HTTP_PORT = 7050;
     private static final long MAX_READ_RATE = 10_000_000;

@@ -33,6 +33,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param generatorCpuSeconds during the load, checker included
  * @param phases by replica, and under {@link #ALL_REPLICAS}; without the time in the client, the network and the front end
  * @param reads only with a read rate
+ * @param feed only with a consumer of the change feed
  * @param timeline by the second in which replies arrived
  * @param scheduledTimeline by the second in which requests were scheduled
  */
@@ -76,6 +77,7 @@ public record BenchReport(
         Map<String, Replica> replicas,
         Map<String, PhaseReport> phases,
         @Nullable ReadReport reads,
+        @Nullable FeedReport feed,
         CheckReport check,
         List<TimelineSecond> timeline,
         List<ScheduledCounters.Second> scheduledTimeline) {

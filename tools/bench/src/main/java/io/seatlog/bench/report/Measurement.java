@@ -108,6 +108,7 @@ public final class Measurement implements AutoCloseable {
             @Nullable String drawnFaults,
             RegionLoad.Plan plan,
             @Nullable ReadReport reads,
+            @Nullable FeedReport feed,
             CheckReport check) {
         Histogram submitDelays = RegionCounters.createHistogram();
         loads.forEach(load -> submitDelays.add(load.getSubmitDelays()));
@@ -167,6 +168,7 @@ public final class Measurement implements AutoCloseable {
                 replicas,
                 phases,
                 reads,
+                feed,
                 check,
                 List.copyOf(timeline),
                 ScheduledCounters.mergeRegions(

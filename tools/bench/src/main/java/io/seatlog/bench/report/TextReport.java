@@ -78,6 +78,12 @@ public final class TextReport {
                     reads.ageMs().p99(),
                     reads.ageMs().max());
         }
+        FeedReport feed = report.feed();
+        if (feed != null) {
+            output.appendText(
+                    "Feed: %,d changes; lag p50 %.0f, p99 %.0f, max %.0f ms%n%n",
+                    feed.changes(), feed.lagMs().p50(), feed.lagMs().p99(), feed.lagMs().max());
+        }
         if (report.drawnFaults() != null) {
             output.appendText(
                     "Faults drawn from seed %d, as a file for --faults:%n%s%n", report.seed(), report.drawnFaults());

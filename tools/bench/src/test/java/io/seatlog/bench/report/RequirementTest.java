@@ -103,6 +103,7 @@ class RequirementTest {
                 Map.of("sydney", sydney, "tokyo", tokyo),
                 Map.of(),
                 null,
+                null,
                 check,
                 timeline,
                 IntStream.rangeClosed(1, 9)
