@@ -406,7 +406,8 @@ final class BenchCommand implements Callable<Integer> {
                 new ReaderSetup(
                         Objects.requireNonNullElse(readerCount, readRate > 0 && readerAddresses.isEmpty() ? 1 : 0),
                         readerAddresses.stream().map(HostAndPort::fromString).toList(),
-                        readRate, hasFeedConsumer));
+                        readRate,
+                        hasFeedConsumer));
     }
 
     private ClusterSource selectCluster(Scenario scenario) {

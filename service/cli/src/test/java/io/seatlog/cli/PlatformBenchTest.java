@@ -41,7 +41,14 @@ class PlatformBenchTest {
 
     private BenchReport runCleanLoad(ClusterSource source, ClientSetup clients) throws Exception {
         BenchReport report = Bench.runBenchmark(
-                new BenchOptions(LOAD, source, FaultSource.Fixed.NONE, Duration.ZERO, 1, clients, new ReaderSetup(0, List.of(), 0, true)),
+                new BenchOptions(
+                        LOAD,
+                        source,
+                        FaultSource.Fixed.NONE,
+                        Duration.ZERO,
+                        1,
+                        clients,
+                        new ReaderSetup(0, List.of(), 0, true)),
                 new BenchListener() {});
         assertThat(report.check().verdict()).as(TextReport.formatReport(report)).isEqualTo(Verdict.CLEAN);
         assertThat(report.statusCounts()).containsEntry("INVALID", 0L);

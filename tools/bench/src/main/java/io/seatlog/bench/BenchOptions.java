@@ -28,7 +28,8 @@ public record BenchOptions(
         if ((readers.readRate() > 0 || readers.hasFeedConsumer())
                 && !(load instanceof LoadSource.Generated generated
                         && generated.profile() == WorkloadProfile.PLATFORM)) {
-            throw new IllegalArgumentException((readers.readRate() > 0 ? "--read-rate" : "--feed") + " requires --workload platform");
+            throw new IllegalArgumentException(
+                    (readers.readRate() > 0 ? "--read-rate" : "--feed") + " requires --workload platform");
         }
         if (warmup.isNegative() || warmup.compareTo(Duration.ofDays(1)) > 0) {
             throw new IllegalArgumentException("warmup is " + warmup.toMillis() + " ms; expected 0 to 24 h");

@@ -157,7 +157,9 @@ final class BenchRun {
             throws IOException, InterruptedException {
         return options.readers().hasFeedConsumer() && workload instanceof PlatformWorkload platform
                 ? new FeedConsumer(
-                        new ClientOptions(clientNetwork.createEndpoints(config.replicas().size() - 1)).withCredentials(credentials),
+                        new ClientOptions(clientNetwork.createEndpoints(
+                                        config.replicas().size() - 1))
+                                .withCredentials(credentials),
                         checker.startFeedCheck(platform))
                 : null;
     }

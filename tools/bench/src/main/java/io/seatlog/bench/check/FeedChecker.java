@@ -87,10 +87,11 @@ public final class FeedChecker {
     }
 
     private boolean isSuccessfulChange(long index) {
-        return RequestLedger.getStatus(ledger.getExecution(index)) == Status.OK && switch (workload.createCommand(index, 0)) {
-            case CatalogCommand.ReadCart _, CatalogCommand.ReadEvent _ -> false;
-            default -> true;
-        };
+        return RequestLedger.getStatus(ledger.getExecution(index)) == Status.OK
+                && switch (workload.createCommand(index, 0)) {
+                    case CatalogCommand.ReadCart _, CatalogCommand.ReadEvent _ -> false;
+                    default -> true;
+                };
     }
 
     private void reportViolation(long index, String finding) {

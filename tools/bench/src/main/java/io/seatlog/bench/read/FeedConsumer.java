@@ -24,7 +24,8 @@ public final class FeedConsumer implements AutoCloseable {
     private final FeedSubscription subscription;
     private final FeedChecker checker;
     private final Histogram lagMicros = new Histogram(3);
-    private final Thread thread = Thread.ofPlatform().name("feed-consumer").daemon().unstarted(this::consumeChanges);
+    private final Thread thread =
+            Thread.ofPlatform().name("feed-consumer").daemon().unstarted(this::consumeChanges);
     private volatile long endMicros = Long.MAX_VALUE;
 
     /** Returns once it has a cursor, so that it misses no later change. */
@@ -84,7 +85,8 @@ public final class FeedConsumer implements AutoCloseable {
     }
 
     private String describeStall() {
-        return "the feed did not advance within %d s; %s".formatted(STALL_TIMEOUT.toSeconds(), subscription.getLastFailure());
+        return "the feed did not advance within %d s; %s"
+                .formatted(STALL_TIMEOUT.toSeconds(), subscription.getLastFailure());
     }
 
     @Override

@@ -82,7 +82,10 @@ public final class TextReport {
         if (feed != null) {
             output.appendText(
                     "Feed: %,d changes; lag p50 %.0f, p99 %.0f, max %.0f ms%n%n",
-                    feed.changes(), feed.lagMs().p50(), feed.lagMs().p99(), feed.lagMs().max());
+                    feed.changes(),
+                    feed.lagMs().p50(),
+                    feed.lagMs().p99(),
+                    feed.lagMs().max());
         }
         if (report.drawnFaults() != null) {
             output.appendText(

@@ -21,13 +21,19 @@ class FeedCheckerTest {
     private final RequestLedger ledger = new RequestLedger();
     private final Findings findings = new Findings();
     private final FeedChecker checker = new FeedChecker(
-            new PlatformWorkload(catalog, 1, 100, Duration.ZERO, Duration.ofSeconds(1), 1), requestIds, ledger, findings);
+            new PlatformWorkload(catalog, 1, 100, Duration.ZERO, Duration.ofSeconds(1), 1),
+            requestIds,
+            ledger,
+            findings);
 
     FeedCheckerTest() {
         for (int index = 0; index <= 6; index += 2) {
             ledger.recordSubmission(index);
             ledger.recordExecution(
-                    index, index + 1, 0, RequestLedger.encodeResult(index < 6 ? Status.OK : Status.SEAT_UNAVAILABLE, 0));
+                    index,
+                    index + 1,
+                    0,
+                    RequestLedger.encodeResult(index < 6 ? Status.OK : Status.SEAT_UNAVAILABLE, 0));
         }
     }
 
