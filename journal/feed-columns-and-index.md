@@ -19,7 +19,18 @@ random histories never drew one, so a test now uses the largest value of each fi
 
 The replica's one thread per stream is the limit: 83% busy at 1.6 million changes/s, with 28% of that in reading and decompressing. Reading the next block on another
 thread ("Read the next block of the feed ahead of a consumer") was rejected: 257, 282 and 253 ns against 250, 257 and 284 in alternating runs, and no clear gain through gRPC.
-Encoding several blocks at once is untried. So 2 million per second on carts holds only on a quiet host with compiled code.
+
+**Encoding several pages at once reached the target.** A page of a segment ends at a rank, so an independent reader can encode it. Six are started ahead, on two threads beside the stream's own;
+after any failure the stream's reader continues alone, and reports it. Only two consumers at a time do this, which bounds the pages that stalled ones hold.
+The table has million changes/s for 20.6 million changes of the platform workload. One replica, started anew for each run, and the consumer shared 4 cores; the runs alternated.
+
+| | First pass, columns | Later passes, columns | As `listCartChanges` | As messages |
+|---|---|---|---|---|
+| One thread | 1.93, 1.61, 2.33, 2.21 | 1.5 to 2.5 | 1.5 to 2.7 | 1.5 to 2.7 |
+| On the four threads of all streams | 3.26, 4.77 | 4.0 to 5.6 | 3.8 to 5.4 | 2.6 to 3.4 |
+| **On two threads of their own** | 5.45, 4.84, 5.44 | 6.0 to 7.2 | 5.0 to 7.1 | 3.0 to 3.6 |
+
+The shared threads were dropped because a read replica's next block would have waited behind up to twelve pages. The host was faster in the later runs, so the last two rows are not comparable.
 
 ## The writer
 

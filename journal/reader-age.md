@@ -25,3 +25,16 @@ The reader changes when another voter's highest cost in 2 s is 100 ms below the 
 | Always the voter with the least lag | Not built. A new stream from another region needs about eight round trips to reach its rate, so each checkpoint of the near voter would cost more than it saves. |
 | Two streams at once, and the first block counts | Not built. It hides stalls below 2 s too, but doubles the voters' work and sends the whole feed between regions for every reader. |
 | The voter reports its own lag | Not built. A voter with a slow clock would look current. The reader subtracts the head from its own monotonic time instead. |
+
+## A follower without CPU time
+
+A second run on separate machines had p99 ages of 0.5 to 8.7 s. Samples of each second gave two causes:
+
+- **The voter.** A plateau of 1.2 s, with or without reads, matched the lag of that reader's voter.
+- **The host.** Under reads it withheld 1.8 to 3.5 of a reader's 8 cores. The follower then got 0.3 to 0.6 cores and fell behind by 0.3 s per second, to 5.4 s, although the guest had idle cores. When the reads stopped, it caught up at 0.9 s per second.
+
+So the first remedy, a lower priority for the event loops, was a wrong guess: a host or a container's quota does not know the guest's priorities.
+It is not enough on one machine either. With 8 saturated cores the age rose to 1.0 s in 14 s, and after a pause of 6 s the reader stayed 6.4 to 7.0 s old, and refused everything, until wrk stopped.
+
+`ReadThrottle` now pauses all stale reads for up to 9 of every 10 ms while the follower is busy and its blocks are over 150 ms old. Reads then lose throughput instead of currency.
+`SCHED_IDLE` for the loops was not built: it has the same blind spot, and any other busy process would stop the health checks and forwarded commands.

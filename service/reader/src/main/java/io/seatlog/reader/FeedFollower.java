@@ -123,6 +123,10 @@ final class FeedFollower {
         metrics.addMetric("reader_loads_total", "Backups that this reader has loaded", loadCount::get);
         metrics.addMetric(
                 "reader_failures_total", "Failed attempts to load a backup or to follow a voter", failureCount::get);
+        metrics.addMetric(
+                "reader_paused_percent",
+                "The share of the time in which stale reads pause, so that the reader can follow",
+                clock::getPausedPercent);
     }
 
     /** Runs until the thread is interrupted, or the cluster version is too high. */
@@ -298,7 +302,10 @@ final class FeedFollower {
             directory.requireSupportedVersion();
             inventory.getSeats().growSeats(directory.getSeatCount());
             heapGate.checkState();
+            awaitConfirmation();
+            long applyStartNanos = System.nanoTime();
             applyBlock(state, item.prepared());
+            clock.recordAppliedBlock(item.clusterMicros(), System.nanoTime() - applyStartNanos);
             long elapsedNanos = System.nanoTime() - checkNanos;
             if (elapsedNanos > MAX_LAG.toNanos()) {
                 long ageMillis = measureAgeMillis(state);
@@ -345,10 +352,8 @@ final class FeedFollower {
         }
     }
 
-    private void applyBlock(StateReplayer state, StateReplayer.PreparedBlock prepared)
-            throws IOException, InterruptedException {
+    private void applyBlock(StateReplayer state, StateReplayer.PreparedBlock prepared) {
         ChangeBlock block = prepared.block();
-        awaitConfirmation();
         try {
             state.applyBlock(prepared);
         } catch (RuntimeException exception) {

@@ -8,6 +8,7 @@ import io.seatlog.server.catalog.ReadRefusal;
 import io.seatlog.server.catalog.StateClock;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class ReaderClock implements StateClock {
     private final long defaultMaxStalenessMillis;
     private final LongSupplier readWallMillis;
     private final LongSupplier readNanos;
+    private final ReadThrottle throttle;
     private volatile @Nullable Sample sample;
 
     /** 0 while the state must not be served. */
@@ -46,6 +48,7 @@ final class ReaderClock implements StateClock {
         this.defaultMaxStalenessMillis = defaultMaxStalenessMillis;
         this.readWallMillis = readWallMillis;
         this.readNanos = readNanos;
+        throttle = new ReadThrottle(readNanos);
     }
 
     /** A message that has waited in a buffer, as during a pause, does not move the time back. */
@@ -60,6 +63,21 @@ final class ReaderClock implements StateClock {
     /** Replaces the estimate, which a voter with a fast clock may have raised, with a time that has just been sent. */
     void resetClusterTime(long clusterMicros) {
         sample = new Sample(clusterMicros, readNanos.getAsLong());
+    }
+
+    /** Records a block that its source has sent at {@code clusterMicros}, after {@link #addClusterTime}. */
+    void recordAppliedBlock(long clusterMicros, long applyNanos) {
+        throttle.recordBlock(
+                Objects.requireNonNull(sample).estimateMicros(readNanos.getAsLong()) - clusterMicros, applyNanos);
+    }
+
+    long getPausedPercent() {
+        return throttle.getPausedPercent();
+    }
+
+    @Override
+    public void yieldToUpdates() {
+        throttle.awaitPauseEnd();
     }
 
     /** The state reflects every change through {@code throughMicros}. */

@@ -12,6 +12,9 @@ public interface StateClock {
      */
     long readStateMillis() throws StatusException;
 
+    /** Precedes each read, and may block for some milliseconds while the state needs the CPU time to catch up. */
+    default void yieldToUpdates() {}
+
     /** Returns the Unix time from which staleness is measured. */
     long readCurrentMillis();
 

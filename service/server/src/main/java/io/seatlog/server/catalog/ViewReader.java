@@ -205,6 +205,7 @@ public final class ViewReader {
         if (maxStalenessMillis < 0) {
             throw new InvalidInputException("max_staleness_ms", maxStalenessMillis, "0 or more");
         }
+        clock.yieldToUpdates();
         if (!ReadTurn.getCurrentTurn().admitCall()) {
             throw new ReadRefusal(Status.RESOURCE_EXHAUSTED, "OVERLOADED");
         }
