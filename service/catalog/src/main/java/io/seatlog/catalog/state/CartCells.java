@@ -248,10 +248,11 @@ final class CartCells {
 
     /** Loads the cells of the next {@code cartCount} new carts. */
     long loadFreeCells(FreeSlots freeSlots, int cartCount) {
-        long sum = 0;
-        for (int depth = 0; depth < Math.min(cartCount, freeSlots.cells.getSize()); depth++) {
-            sum += loadCell((int) freeSlots.cells.peekValue(depth));
+        int[] slots = new int[Math.min(cartCount, freeSlots.cells.getSize())];
+        for (int depth = 0; depth < slots.length; depth++) {
+            slots[depth] = (int) freeSlots.cells.peekValue(depth);
         }
+        long sum = loadCells(slots, slots.length);
         for (int depth = 0; depth < Math.min(cartCount / 8, freeSlots.extensions.getSize()); depth++) {
             sum += extensions.loadWord((int) freeSlots.extensions.peekValue(depth), 0);
         }

@@ -185,10 +185,13 @@ final class CartIndex {
         for (int index = 0; index < count; index++) {
             sum += segments[getSegmentIndex(hashes[index])].length;
         }
+        int[] homes = new int[count];
+        for (int index = 0; index < count; index++) {
+            homes[index] = Segments.computeHome(hashes[index], segments[getSegmentIndex(hashes[index])].length - 1);
+        }
         for (int index = 0; index < count; index++) {
             long[] segment = segments[getSegmentIndex(hashes[index])];
-            int position = 1 + Segments.computeHome(hashes[index], segment.length - 1);
-            sum += segment[position] + Prefetching.loadWord(segment, position + Prefetching.LINE_WORDS / 2);
+            sum += segment[1 + homes[index]] + segment[(homes[index] + Prefetching.LINE_WORDS - 2) & (segment.length - 2)];
         }
         return sum;
     }

@@ -4,7 +4,10 @@ package io.seatlog.catalog.state;
 final class EventPrefetcher {
     static final int CAPACITY = 2 * Prefetching.WINDOW_SIZE;
 
+    private static final int MAX_WORDS_PER_ITEM = 9;
+
     private final EventTable table;
+    private final LoadList loads = new LoadList(MAX_WORDS_PER_ITEM * CAPACITY);
     private final int[] eventSlots = new int[CAPACITY];
     private final int[] sections = new int[CAPACITY];
 
@@ -14,16 +17,6 @@ final class EventPrefetcher {
     private final boolean[] areSales = new boolean[CAPACITY];
     private final int[] cartHashes = new int[CAPACITY];
     private int count;
-
-    /** The items outside {@link #busiestSlot}, whose seats are in the cache anyway. */
-    private final int[] coldIndexes = new int[CAPACITY];
-
-    private int coldCount;
-
-    // A majority vote over the items since the last load.
-    private int busiestSlot;
-    private int candidateSlot;
-    private int candidateLead;
 
     EventPrefetcher(EventTable table) {
         this.table = table;
@@ -35,43 +28,40 @@ final class EventPrefetcher {
      * @param section {@link CartRequest#NO_SECTION} if {@code position} is the offset of a stored item
      */
     void addItem(int eventSlot, int section, int position, boolean isSale, int cartHash) {
-        if (!table.hasSlot(eventSlot)) {
-            return;
+        if (table.hasSlot(eventSlot)) {
+            eventSlots[count] = eventSlot;
+            sections[count] = section;
+            positions[count] = position;
+            areSales[count] = isSale;
+            cartHashes[count++] = cartHash;
         }
-        eventSlots[count] = eventSlot;
-        sections[count] = section;
-        positions[count] = position;
-        areSales[count] = isSale;
-        cartHashes[count] = cartHash;
-        coldIndexes[coldCount] = count++;
-        coldCount += Math.min(1, eventSlot ^ busiestSlot);
-        candidateSlot = candidateLead == 0 ? eventSlot : candidateSlot;
-        candidateLead += 1 - 2 * Math.min(1, eventSlot ^ candidateSlot);
     }
 
     /** Returns a sum of the loaded words, which the caller must store. */
     long loadEvents() {
         long sum = 0;
-        for (int index = 0; index < coldCount; index++) {
-            Event event = table.peekEvent(eventSlots[coldIndexes[index]]);
-            sum += event.getSlot() + event.getVersion() + event.holds.length;
+        for (int index = 0; index < count; index++) {
+            Event event = table.peekEvent(eventSlots[index]);
+            sum += event.getSlot() + event.getVersion() + event.namingNumber;
         }
-        for (int index = 0; index < coldCount; index++) {
-            EventSeats seats = table.peekEvent(eventSlots[coldIndexes[index]]).seats;
+        for (int index = 0; index < count; index++) {
+            Event event = table.peekEvent(eventSlots[index]);
+            EventSeats seats = event.seats;
+            sum += event.holds.length + (seats == null ? 0 : seats.loadFields());
+        }
+        for (int index = 0; index < count; index++) {
+            EventSeats seats = table.peekEvent(eventSlots[index]).seats;
             sum += seats == null ? 0 : seats.loadHeaders();
         }
         for (int index = 0; index < count; index++) {
-            sum += HoldTable.loadEntry(table.peekEvent(eventSlots[index]).holds, cartHashes[index]);
+            Event event = table.peekEvent(eventSlots[index]);
+            EventSeats seats = event.seats;
+            HoldTable.listEntry(event.holds, cartHashes[index], loads);
+            if (seats != null) {
+                seats.listSeats(sections[index], positions[index], areSales[index], loads);
+            }
         }
-        for (int index = 0; index < coldCount; index++) {
-            int item = coldIndexes[index];
-            EventSeats seats = table.peekEvent(eventSlots[item]).seats;
-            sum += seats == null ? 0 : seats.loadSeats(sections[item], positions[item], areSales[item]);
-        }
-        busiestSlot = candidateLead > count / 4 ? candidateSlot : 0;
-        candidateLead = 0;
-        coldCount = 0;
         count = 0;
-        return sum;
+        return sum + loads.loadWords();
     }
 }

@@ -67,22 +67,31 @@ final class EventSeats {
         return bitmap;
     }
 
+    /** Loads both ends of this object, for a prefetch. */
+    long loadFields() {
+        return allocatedBytes + (rowBounds == null ? 0 : 1);
+    }
+
     /** Returns a sum of the arrays' headers, for a prefetch. */
     long loadHeaders() {
         return (long) layout.getSectionCount() + counts.length + takenSeats.length;
     }
 
-    /** See {@link EventPrefetcher#addItem}. For the best available seats, loads the section's first lines. */
-    long loadSeats(int section, int position, boolean isSale) {
+    /** Lists up to 6 words; see {@link EventPrefetcher#addItem}. For the best available seats, those are the section's first lines. */
+    void listSeats(int section, int position, boolean isSale, LoadList loads) {
         int clampedSection = Math.clamp(section, 0, counts.length - 1);
         int offset = layout.getStart(clampedSection) + Math.max(0, position);
-        int step = position == Item.NO_SEAT ? SEATS_PER_LINE : 0;
-        return counts[section == CartRequest.NO_SECTION ? counts.length - 1 : clampedSection]
-                + SeatBitmap.loadSeat(takenSeats, offset)
-                + SeatBitmap.loadSeat(takenSeats, offset + step)
-                + SeatBitmap.loadSeat(takenSeats, offset + 2 * step)
-                + SeatBitmap.loadSeat(takenSeats, offset + 3 * step)
-                + (isSale ? SeatBitmap.loadSeat(soldSeats, offset) : 0);
+        if (counts.length > Prefetching.LINE_WORDS) {
+            loads.addWord(counts, section == CartRequest.NO_SECTION ? layout.findSection(offset) : section);
+        }
+        SeatBitmap.listSeat(takenSeats, offset, loads);
+        if (position == Item.NO_SEAT) {
+            for (int line = 1; line < 4; line++) {
+                SeatBitmap.listSeat(takenSeats, offset + line * SEATS_PER_LINE, loads);
+            }
+        } else if (isSale) {
+            SeatBitmap.listSeat(soldSeats, offset, loads);
+        }
     }
 
     List<Channel> getChannels() {

@@ -183,12 +183,24 @@ final class HoldTable {
         return nextMs;
     }
 
-    /** A probe often continues in the next line. */
-    static long loadEntry(long[] table, int cartHash) {
+    /** Lists 3 words. A probe often continues in the next line. */
+    static void listEntry(long[] table, int cartHash, LoadList loads) {
         int treeEnd = getTreeEnd(table);
         int position = cartHash & (getCapacity(table) - 1);
-        return Prefetching.loadWord(table, treeEnd / 2 + (position >>> BLOCK_SHIFT))
-                + Prefetching.loadWord(table, treeEnd + 2 * position)
-                + Prefetching.loadWord(table, treeEnd + 2 * position + Prefetching.LINE_WORDS / 2);
+        loads.addWord(table, treeEnd / 2 + (position >>> BLOCK_SHIFT));
+        loads.addWord(table, treeEnd + 2 * position);
+        loads.addWord(table, treeEnd + 2 * position + Prefetching.LINE_WORDS / 2);
+    }
+
+    /** Like {@link #listEntry} for a busy event, whose tree is in the cache. */
+    static long loadEntries(long[] table, int[] cartHashes, int count) {
+        int treeEnd = getTreeEnd(table);
+        int mask = getCapacity(table) - 1;
+        long sum = 0;
+        for (int index = 0; index < count && mask > 0; index++) {
+            int hash = cartHashes[index];
+            sum += table[treeEnd + 2 * (hash & mask)] + table[treeEnd + 2 * ((hash + 2) & mask)];
+        }
+        return sum;
     }
 }

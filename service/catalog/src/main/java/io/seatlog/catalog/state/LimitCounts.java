@@ -58,10 +58,14 @@ final class LimitCounts implements RecordTable {
         for (int index = 0; index < count; index++) {
             sum += segments[ownerHashes[index] & (segments.length - 1)].length;
         }
+        int[] homes = new int[count];
         for (int index = 0; index < count; index++) {
             long[] segment = segments[ownerHashes[index] & (segments.length - 1)];
-            int position = computeHome(segment, ownerHashes[index], groupSlots[index]);
-            sum += segment[position] + Prefetching.loadWord(segment, position + Prefetching.LINE_WORDS - 1);
+            homes[index] = computeHome(segment, ownerHashes[index], groupSlots[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            long[] segment = segments[ownerHashes[index] & (segments.length - 1)];
+            sum += segment[homes[index]] + segment[Math.min(homes[index] + Prefetching.LINE_WORDS - 1, segment.length - 1)];
         }
         return sum;
     }

@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
  */
 final class OwnerIndex {
     private static final int MAX_PAGE_BUCKETS = 1 << 17;
-    private static final long[] NO_PAGE = {};
+    private static final long[] NO_PAGE = {0};
 
     private final CartCells cells;
     private final int pageShift;
@@ -192,6 +192,15 @@ final class OwnerIndex {
     }
 
     long loadBucket(int ownerHash) {
-        return Prefetching.loadWord(pages[getPageIndex(ownerHash)], getWordIndex(ownerHash));
+        long[] page = pages[getPageIndex(ownerHash)];
+        return page[ownerHash & (page.length - 1)];
+    }
+
+    long loadBuckets(int[] ownerHashes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += loadBucket(ownerHashes[index]);
+        }
+        return sum;
     }
 }

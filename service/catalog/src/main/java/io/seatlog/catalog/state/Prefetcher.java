@@ -4,8 +4,8 @@ import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogOperation;
 
 /**
- * Loads the memory that the next commands will use. Each loop is short and has no unpredictable branch, so that its cache misses overlap. It
- * changes no state. See journal/catalog-executor.md.
+ * Loads the memory that the next commands will use. Each loop that misses the cache has few instructions and no unpredictable branch, so that its
+ * misses overlap. It changes no state. See journal/catalog-executor.md and journal/catalog-fast-path.md.
  */
 final class Prefetcher {
     private static final int CAPACITY = EventPrefetcher.CAPACITY;
@@ -26,25 +26,36 @@ final class Prefetcher {
     private final int[] cartHashes = new int[CAPACITY];
     private final int[] ownerHashes = new int[CAPACITY];
     private final int[] cartSlots = new int[CAPACITY];
-    private final int[] sellingFlags = new int[CAPACITY];
     private int cartCount;
 
-    // Indexes of carts.
+    /** Indexes of the carts that exist already. */
     private final int[] storedCarts = new int[CAPACITY];
-    private final int[] soldCarts = new int[CAPACITY];
-    private int storedCount;
-    private int soldCount;
 
-    // One element per reference to an event.
+    private int storedCount;
+    private final int[] soldOwnerHashes = new int[CAPACITY];
+    private int soldCount;
+    private final int[] cellSlots = new int[3 * CAPACITY + 1];
+
+    /** An event of many recent references, whose seats are in the cache anyway. */
+    private long busyEventId;
+
+    private int busyGroupSlot;
+    private final int[] busyCartHashes = new int[CAPACITY];
+    private int busyCount;
+
+    // One element per reference to another event.
     private final long[] eventIds = new long[CAPACITY];
     private final int[] eventSlots = new int[CAPACITY];
     private final int[] sections = new int[CAPACITY];
     private final int[] firstSeats = new int[CAPACITY];
     private final int[] cartIndexes = new int[CAPACITY];
-    private int referenceCount;
+    private final int[] sellingFlags = new int[CAPACITY];
+    private int coldCount;
 
+    // One element per limit count.
     private final int[] groupSlots = new int[CAPACITY];
     private final int[] limitedOwnerHashes = new int[CAPACITY];
+    private int limitedCount;
 
     @SuppressWarnings("UnusedVariable") // This store keeps the loads alive.
     private long sink;
@@ -71,103 +82,123 @@ final class Prefetcher {
 
     /** Leaves out the last references of a large cart. */
     private void addRequest(CartRequest request) {
-        if (referenceCount > CAPACITY - 4) {
+        if (busyCount + coldCount > CAPACITY - 4) {
             prefetchRequests();
         }
         int cartIndex = cartCount++;
         int ordinal = request.getOperationOrdinal();
-        cartHashes[cartIndex] = CatalogKeys.hashId(request.getCartId());
-        ownerHashes[cartIndex] = CatalogKeys.hashId(request.getOwner());
+        int sellingFlag = SELLING >>> ordinal & 1;
+        int cartHash = CatalogKeys.hashId(request.getCartId());
+        int ownerHash = CatalogKeys.hashId(request.getOwner());
+        cartHashes[cartIndex] = cartHash;
+        ownerHashes[cartIndex] = ownerHash;
         cartSlots[cartIndex] = 0;
-        sellingFlags[cartIndex] = SELLING >>> ordinal & 1;
         storedCarts[storedCount] = cartIndex;
         storedCount += ~CREATING >>> ordinal & 1;
-        soldCarts[soldCount] = cartIndex;
-        soldCount += SELLING >>> ordinal & 1;
+        soldOwnerHashes[soldCount] = ownerHash;
+        soldCount += sellingFlag;
         int reference = 0;
         do {
-            eventIds[referenceCount] = request.getEventId(reference);
-            sections[referenceCount] = request.getSection(reference);
-            firstSeats[referenceCount] = request.getFirstSeat(reference);
-            cartIndexes[referenceCount++] = cartIndex;
-        } while (++reference < request.getReferenceCount() && referenceCount < CAPACITY);
+            if (request.getEventId(reference) == busyEventId) {
+                busyCartHashes[busyCount++] = cartHash;
+                addCount(ownerHash, busyGroupSlot, request.getSection(reference), sellingFlag);
+            } else {
+                eventIds[coldCount] = request.getEventId(reference);
+                sections[coldCount] = request.getSection(reference);
+                firstSeats[coldCount] = request.getFirstSeat(reference);
+                sellingFlags[coldCount] = sellingFlag;
+                cartIndexes[coldCount++] = cartIndex;
+            }
+        } while (++reference < request.getReferenceCount() && busyCount + coldCount < CAPACITY);
+    }
+
+    /** Only new items and sales need a count. */
+    private void addCount(int ownerHash, int groupSlot, int section, int sellingFlag) {
+        groupSlots[limitedCount] = groupSlot;
+        limitedOwnerHashes[limitedCount] = ownerHash;
+        limitedCount += Math.min(1, groupSlot) & (sellingFlag | ~section >>> 31);
     }
 
     private void prefetchRequests() {
         sink = loadRoots() + loadCells() + loadEvents() + loadCounts();
+        if (coldCount > 3 * busyCount) {
+            busyEventId = eventIds[coldCount / 2];
+        }
+        int busySlot = tables.events.findSlot(busyEventId);
+        busyGroupSlot = busySlot == 0 ? 0 : tables.events.peekEvent(busySlot).getGroupSlot();
         cartCount = 0;
         storedCount = 0;
         soldCount = 0;
-        referenceCount = 0;
+        busyCount = 0;
+        coldCount = 0;
+        limitedCount = 0;
     }
 
     private long loadRoots() {
-        long sum = store.cartsById.loadEntries(cartHashes, cartCount);
-        for (int index = 0; index < cartCount; index++) {
-            sum += store.heldByOwner.loadBucket(ownerHashes[index])
-                    + tables.ownerTimes.loadGroup(ownerHashes[index])
-                    + tables.chargeIndexes.loadGroup(ownerHashes[index]);
-        }
-        for (int index = 0; index < soldCount; index++) {
-            sum += store.soldByOwner.loadBucket(ownerHashes[soldCarts[index]]);
-        }
-        for (int index = 0; index < referenceCount; index++) {
+        long sum = store.heldByOwner.loadBuckets(ownerHashes, cartCount)
+                + store.soldByOwner.loadBuckets(soldOwnerHashes, soldCount)
+                + store.cells.loadFreeCells(writer.getFreeSlots(), cartCount - storedCount);
+        for (int index = 0; index < coldCount; index++) {
             sum += tables.events.loadSlot(eventIds[index]);
         }
-        return sum + store.cells.loadFreeCells(writer.getFreeSlots(), cartCount - storedCount);
+        int busySlot = busyCount == 0 ? 0 : tables.events.findSlot(busyEventId);
+        if (busySlot != 0) {
+            sum += HoldTable.loadEntries(tables.events.peekEvent(busySlot).holds, busyCartHashes, busyCount);
+        }
+        return sum + store.cartsById.loadEntries(cartHashes, cartCount);
     }
 
     private long loadCells() {
         for (int index = 0; index < storedCount; index++) {
             int cartIndex = storedCarts[index];
-            cartSlots[cartIndex] = CartIndex.getSlot(store.cartsById.findMatch(cartHashes[cartIndex], 0));
+            int slot = CartIndex.getSlot(store.cartsById.findMatch(cartHashes[cartIndex], 0));
+            cartSlots[cartIndex] = slot;
+            cellSlots[index] = slot;
         }
-        long sum = 0;
-        for (int index = 0; index < storedCount; index++) {
-            sum += store.cells.loadCell(cartSlots[storedCarts[index]]);
-        }
+        int count = storedCount;
         for (int index = 0; index < cartCount; index++) {
-            sum += store.cells.loadCell(store.heldByOwner.getRoot(ownerHashes[index]));
-        }
-        for (int index = 0; index < storedCount; index++) {
-            sum += store.cells.loadExtension(cartSlots[storedCarts[index]]);
+            int root = store.heldByOwner.getRoot(ownerHashes[index]);
+            cellSlots[count] = root;
+            count += Math.min(1, root ^ cartSlots[index]);
         }
         for (int index = 0; index < soldCount; index++) {
-            sum += store.cells.loadCell(store.soldByOwner.getRoot(ownerHashes[soldCarts[index]]));
+            cellSlots[count++] = store.soldByOwner.getRoot(soldOwnerHashes[index]);
         }
-        return sum;
+        return store.cells.loadCells(cellSlots, count);
     }
 
     private long loadEvents() {
-        for (int index = 0; index < referenceCount; index++) {
-            int cartIndex = cartIndexes[index];
+        for (int index = 0; index < coldCount; index++) {
             eventSlots[index] = tables.events.findSlot(eventIds[index]);
-            int storedOffset = PackedItem.getOffset(store.cells.loadFirstItem(cartSlots[cartIndex]));
+        }
+        long sum = 0;
+        for (int index = 0; index < coldCount; index++) {
+            int slot = cartSlots[cartIndexes[index]];
+            int storedOffset = PackedItem.getOffset(store.cells.loadFirstItem(slot));
+            // A cart with several events has a cold one.
+            sum += store.cells.loadExtension(slot);
             eventPrefetcher.addItem(
                     eventSlots[index],
                     sections[index],
                     sections[index] == CartRequest.NO_SECTION ? storedOffset : firstSeats[index],
-                    sellingFlags[cartIndex] != 0,
-                    cartHashes[cartIndex]);
+                    sellingFlags[index] != 0,
+                    cartHashes[cartIndexes[index]]);
         }
-        return eventPrefetcher.loadEvents();
+        return sum + eventPrefetcher.loadEvents();
     }
 
     private long loadCounts() {
-        int count = 0;
-        for (int index = 0; index < referenceCount; index++) {
+        int busyLimitedCount = limitedCount;
+        for (int index = 0; index < coldCount; index++) {
             int groupSlot = eventSlots[index] == 0
                     ? 0
                     : tables.events.peekEvent(eventSlots[index]).getGroupSlot();
-            groupSlots[count] = groupSlot;
-            limitedOwnerHashes[count] = ownerHashes[cartIndexes[index]];
-            // Only new items and sales need a count.
-            count += Math.min(1, groupSlot) & (sellingFlags[cartIndexes[index]] | ~sections[index] >>> 31);
+            addCount(ownerHashes[cartIndexes[index]], groupSlot, sections[index], sellingFlags[index]);
         }
         long sum = 0;
-        for (int index = 0; index < count; index++) {
+        for (int index = busyLimitedCount; index < limitedCount; index++) {
             sum += tables.groups.loadGroup(groupSlots[index]);
         }
-        return sum + tables.counts.loadEntries(limitedOwnerHashes, groupSlots, count);
+        return sum + tables.counts.loadEntries(limitedOwnerHashes, groupSlots, limitedCount);
     }
 }

@@ -62,7 +62,7 @@ final class SeatBitmap {
         return true;
     }
 
-    static long loadSeat(long[] bitmap, int offset) {
-        return Prefetching.loadWord(bitmap, 2 * (offset >>> 6));
+    static void listSeat(long[] bitmap, int offset, LoadList loads) {
+        loads.addWord(bitmap, 2 * (offset >>> 6));
     }
 }

@@ -16,12 +16,8 @@ final class SparseOwnerMap<V> {
 
     @Nullable
     V findValue(long owner) {
-        return Parity.decodeInt(loadGroup(CatalogKeys.hashId(owner))) == 0 ? null : values.get(owner);
-    }
-
-    int loadGroup(int ownerHash) {
         int[] counts = entryCounts;
-        return counts[ownerHash & (counts.length - 1)];
+        return Parity.decodeInt(counts[CatalogKeys.hashId(owner) & (counts.length - 1)]) == 0 ? null : values.get(owner);
     }
 
     synchronized void putValue(long owner, V value) {
