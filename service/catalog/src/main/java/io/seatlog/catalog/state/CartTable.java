@@ -19,9 +19,9 @@ final class CartTable implements RecordTable {
     private static final int MAX_CHANGES_PER_ENCODER = 2_048;
 
     final CartStore store;
+    final SlotMarks marks = new SlotMarks();
     private final EventTable events;
     private int partitionCount;
-    private final SlotMarks marks = new SlotMarks();
 
     /** The ID and the creation time of each deleted cart. */
     private final LongStack tombstones = new LongStack();
@@ -53,10 +53,6 @@ final class CartTable implements RecordTable {
 
     long getAllocatedBytes() {
         return store.getAllocatedBytes() + tombstones.getAllocatedBytes();
-    }
-
-    void markCart(int slot) {
-        marks.markSlot(slot);
     }
 
     void deleteCart(Cart deletedCart, CartCells.FreeSlots freeSlots) {
@@ -120,7 +116,7 @@ final class CartTable implements RecordTable {
         for (int index = 0; index < encoderCount; index++) {
             encoders.get(index).flushBlocks(sink);
             for (int position = stops[index]; position < getStart.applyAsInt(index + 1); position++) {
-                markCart((int) slots.getArray()[position]);
+                marks.markSlot((int) slots.getArray()[position]);
                 isComplete = false;
             }
         }

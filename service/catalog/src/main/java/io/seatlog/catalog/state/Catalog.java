@@ -135,11 +135,15 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         for (int index = 0; index < works.size(); index++) {
             lanes.get(index).writer.reserveSlots(works.get(index).cellCount, works.get(index).extensionCount);
         }
-        boolean hasCleanup = works.size() > 1 && cleaner.announceLanes();
-        tables.laneRunner.runLanes(works.size() + (hasCleanup ? 1 : 0), index -> {
+        boolean hasCleanupLane = works.size() > 1;
+        if (!hasCleanupLane) {
+            tables.markPendingSlots();
+        }
+        tables.laneRunner.runLanes(works.size() + (hasCleanupLane ? 1 : 0), index -> {
             if (index < works.size()) {
                 lanes.get(index).executeWork(works.get(index));
             } else {
+                tables.markPendingSlots();
                 cleaner.removeCartsBeside(window);
             }
         });

@@ -83,6 +83,13 @@ final class CatalogTables {
                 + chargeIndexBytes.sum();
     }
 
+    /** No lane uses the marks, so this may run beside them. */
+    void markPendingSlots() {
+        carts.marks.markPendingSlots();
+        events.statusMarks.markPendingSlots();
+        events.definitionMarks.markPendingSlots();
+    }
+
     /** Clears what follows from the owners' held carts. */
     void clearOwners() {
         ownerTimes.clearValues();

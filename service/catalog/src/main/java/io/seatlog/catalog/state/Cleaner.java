@@ -19,7 +19,11 @@ final class Cleaner {
     /** While windows have lanes this often, due carts wait for the next one, up to {@link #MAX_WAITING_CARTS}. */
     private static final long MAX_WINDOW_INTERVAL_MS = 50;
 
-    private static final int MAX_WAITING_CARTS = 2_048;
+    /** More than a backlog releases between two watermarks. */
+    private static final int MAX_WAITING_CARTS = 32_768;
+
+    /** Enough for the next windows, if that many are due. */
+    private static final int MIN_WAITING_CARTS = 1_024;
 
     final ReleasedCartRemover remover;
 
@@ -57,14 +61,9 @@ final class Cleaner {
         sweptSlot = 0;
     }
 
-    /** Reports a window with several lanes, and returns whether {@link #removeCartsBeside} has work. */
-    boolean announceLanes() {
-        nextWindowDeadlineMs = lastWatermarkMs + MAX_WINDOW_INTERVAL_MS;
-        return !remover.dueEntries.isEmpty();
-    }
-
     /** Runs beside the lanes of {@code window}. */
     void removeCartsBeside(Window window) {
+        nextWindowDeadlineMs = lastWatermarkMs + MAX_WINDOW_INTERVAL_MS;
         remover.removeCarts(window.countCommands(), lastWatermarkMs, window::usesCartShard);
     }
 
@@ -72,7 +71,7 @@ final class Cleaner {
         long elapsedMs = Math.clamp(watermarkMs - lastWatermarkMs, 0, MAX_SWEEP_MS);
         boolean mayWait = watermarkMs < nextWindowDeadlineMs;
         long extraCount = mayWait
-                ? Math.max(0, MAX_WAITING_CARTS / 2 - remover.dueEntries.getSize())
+                ? Math.max(0, MIN_WAITING_CARTS - remover.dueEntries.getSize())
                 : MIN_STEP_CARTS + Math.min(MAX_STEP_CARTS, 100 * elapsedMs);
         for (RemovalQueue queue : queues) {
             // Removing twice as many carts as are queued keeps up with any command rate.

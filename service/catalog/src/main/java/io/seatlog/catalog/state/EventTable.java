@@ -41,12 +41,12 @@ final class EventTable implements RecordTable {
     private static final long BYTES_PER_EVENT = 400;
 
     final ChangeSequence changes = new ChangeSequence();
+    final SlotMarks statusMarks = new SlotMarks();
+    final SlotMarks definitionMarks = new SlotMarks();
 
     private final LimitGroups groups;
     private final LongAdder allocatedBytes = new LongAdder();
     private final List<List<Event>> partitions = new ArrayList<>();
-    private final SlotMarks statusMarks = new SlotMarks();
-    private final SlotMarks definitionMarks = new SlotMarks();
     private final BlockWriter blocks = new BlockWriter(1);
     private final int[] changedSlots = new int[Prefetching.WINDOW_SIZE];
     private final Prefetching prefetching = new Prefetching();
@@ -191,14 +191,6 @@ final class EventTable implements RecordTable {
 
     long loadEventId(int slot) {
         return Prefetching.loadWord(eventIds, slot);
-    }
-
-    void markStatus(int slot) {
-        statusMarks.markSlot(slot);
-    }
-
-    void markDefinition(int slot) {
-        definitionMarks.markSlot(slot);
     }
 
     @Override

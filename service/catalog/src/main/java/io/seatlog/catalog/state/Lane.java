@@ -51,7 +51,6 @@ final class Lane {
             }
         }
         tables.reportCommand(null);
-        writer.publishMarks();
     }
 
     private void executeCommand(LaneWork work, int index, ByteWriter output) {

@@ -78,23 +78,11 @@ final class LaneWriter {
         changedCounts.pushValue(owner);
     }
 
-    /** Marks commute, so each lane sets its own when it ends. */
-    void publishMarks() {
-        synchronized (tables) {
-            while (!changedCarts.isEmpty()) {
-                tables.carts.markCart((int) changedCarts.popValue());
-            }
-            while (!changedEvents.isEmpty()) {
-                tables.events.markStatus((int) changedEvents.popValue());
-            }
-            while (!changedDefinitions.isEmpty()) {
-                tables.events.markDefinition((int) changedDefinitions.popValue());
-            }
-        }
-    }
-
-    /** Passes the changed counts and the unused slots to the tables, after all lanes have ended. */
+    /** Passes the marks and the unused slots to the tables, after all lanes have ended. */
     void publishChanges() {
+        tables.carts.marks.addPendingSlots(changedCarts);
+        tables.events.statusMarks.addPendingSlots(changedEvents);
+        tables.events.definitionMarks.addPendingSlots(changedDefinitions);
         while (!changedCounts.isEmpty()) {
             tables.counts.markCount(changedCounts.popValue(), (int) changedCounts.popValue());
         }
