@@ -17,11 +17,15 @@ With [lanes](catalog-lanes.md), the executor took 1.45 µs per platform command 
   `SimpleCommandReader` decodes such commands without objects. Removing any one guard fails a test.
 - `ThreadLaneRunner` wakes only as many helpers as end with the first lane. Each wakes the next, and spins for 100 µs before it parks.
 - The index of held carts has a bucket per 4 seats instead of 16. Expired holds stay for a minute, so a third of the buckets were occupied, and at full size most.
+- A prefetch loop with 30 to 100 instructions per cache miss has only a few of them in the reorder buffer, which is halved while the core's other thread runs. Positions are now computed
+  in one loop and loaded in the next, and the busiest event's references skip all levels of the other events.
+- The lanes no longer set their change marks under a lock. The next window's cleanup does, and up to 32,768 released carts wait for it: in a backlog, their removal took 5 of the executor's 76%.
 
 | Change | Before | After |
 |---|---|---|
 | Fast path and buckets: ns per command on one thread, both at once | 1,096, 1,267 | 1,085, 1,002, under a profiler |
 | Decoding without objects: ns per command in the codecs | 485, 481 | 398, 390 |
+| Shorter prefetch loops and deferred marks: ns per command on one thread, both at once | 887, 862, 791, 795 | 849, 789, 760, 714 |
 
 Five replicas and the bench on 32 vCPUs of an AMD EPYC, at 600,000 commands/s, one run of 20 to 35 s each. Threads are in cores per replica, with their wait for a core in parentheses.
 

@@ -191,7 +191,8 @@ final class CartIndex {
         }
         for (int index = 0; index < count; index++) {
             long[] segment = segments[getSegmentIndex(hashes[index])];
-            sum += segment[1 + homes[index]] + segment[(homes[index] + Prefetching.LINE_WORDS - 2) & (segment.length - 2)];
+            sum += segment[1 + homes[index]]
+                    + segment[(homes[index] + Prefetching.LINE_WORDS - 2) & (segment.length - 2)];
         }
         return sum;
     }

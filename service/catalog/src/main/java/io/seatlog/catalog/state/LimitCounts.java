@@ -65,7 +65,8 @@ final class LimitCounts implements RecordTable {
         }
         for (int index = 0; index < count; index++) {
             long[] segment = segments[ownerHashes[index] & (segments.length - 1)];
-            sum += segment[homes[index]] + segment[Math.min(homes[index] + Prefetching.LINE_WORDS - 1, segment.length - 1)];
+            sum += segment[homes[index]]
+                    + segment[Math.min(homes[index] + Prefetching.LINE_WORDS - 1, segment.length - 1)];
         }
         return sum;
     }

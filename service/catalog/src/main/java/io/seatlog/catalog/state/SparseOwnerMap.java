@@ -17,7 +17,9 @@ final class SparseOwnerMap<V> {
     @Nullable
     V findValue(long owner) {
         int[] counts = entryCounts;
-        return Parity.decodeInt(counts[CatalogKeys.hashId(owner) & (counts.length - 1)]) == 0 ? null : values.get(owner);
+        return Parity.decodeInt(counts[CatalogKeys.hashId(owner) & (counts.length - 1)]) == 0
+                ? null
+                : values.get(owner);
     }
 
     synchronized void putValue(long owner, V value) {
