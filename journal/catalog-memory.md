@@ -35,3 +35,23 @@ The cost: `catalog_seats` does not guarantee a sell-out on a heap that is too sm
 
 At 600,000 commands/s and 200 ms, that reserves about 300 MB in the cluster. In `CatalogGateTest`, 5,000 reads of a full cart returned 16 MB without the gate,
 against a share of 4 MB.
+
+## The RSS at 500 million seats
+
+At the peak, a replica had 11.2 GB of `long[]`, which is the catalog, and 2.1 GB of `byte[]`, which is mostly the request table. The heap's margin of 3 s of allocation added 1.6 GB, and the JVM 0.6.
+That is an RSS of 15.5 GiB against a target of 15.2. The 17.2 GiB of other replicas fit the margin's maximum, [which a catch-up no longer reaches](restart-at-the-peak.md#the-restore).
+
+By arithmetic, the index of the carts takes 2.1 GB there, and is 40% full, since its segments double. "Grow the catalog's hash tables in smaller steps" doubles them in four steps, and sizes them ahead in a restore.
+`CatalogBenchmark` ran alternately three times with 31,250 events, where the segments are equally full:
+
+| | Doubling | Four steps |
+|---|---|---|
+| Bytes per seat after the load | 25.3, 25.5, 25.8 | 24.9, 24.8, 24.7 |
+| Execution from 10 to 15 s, ns per command | 462, 451, 493 | 517, 528, 524 |
+| Import, ns per cart | 584, 600, 616 | 729, 722, 755 |
+| Restore, s | 2.6, 2.4, 2.5 | 2.2, 2.4, 2.3 |
+
+**Rejected.** It would save 0.35 to 0.55 GB, and costs 12% of the executor, which limits the cluster.
+
+**The collector** takes 0.3 cores there. A major cycle runs every 4 s, and marks for 0.65 s: about 2,000,000 objects, seven per event, at one cache miss each.
+A wider margin would cost the RSS, and fewer objects need another layout of the events. Neither was tried.
