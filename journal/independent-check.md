@@ -10,7 +10,9 @@ That checker uses only the manual, the `.proto` files and the OpenAPI file, and 
 
 - **Two slow disks.** With 300 ms more per fsync on one replica and 1,000 ms on another, the three healthy replicas refused about 60% of the attempts
   until the fault ended. Four commands took 5.3 to 5.7 s: the replica at 300 ms answered `OUTCOME_UNKNOWN`, and the others refused the hedges (run 3).
-- **A reader that had just started** answered 58 commands after 3.5 to about 7 s instead of within 3 s. All processes were compiling, and the cores were saturated (run 4).
+- **A reader that had just started** answered some commands after 3.5 to about 7 s instead of within 3 s. All processes were compiling, and the cores were saturated (runs 4 and 7).
+
+A replica finds damage in its feed only when it reads that block. It then answers `UNAVAILABLE` once, and copies the block from a peer (run 8).
 
 ## Promises
 
@@ -68,6 +70,8 @@ Only the delays and the packet loss use the product's emulation:
 | 4 | a8909438 | Own | 40,000 | clock-start, clock-power-all, disk-error, corrupt-checkpoint, corrupt-feed, corrupt-source, rollback, power-all-wipe-two, power-three, tokens, restore | 590,569 | 1,291,203 | 4.3 s | 1.1 s | **58 late answers of a reader** before the first fault |
 | 5 | a8909438 | Shared | 8,000 | upgrade, kill-in-catch-up, power-all-slow-disks | 267,105 | 550,945 | 6.5 s | 2.3 s | Passed |
 | 6 | a8909438 | Shared | 0 | control-without-fsync | 11,426 | 80,651 | 4.9 s | 1.1 s | Failed, as intended |
+| 7 | a8909438 | Own | 40,000 | flapping, partition-moving, loss, cut-and-kill, disk-slow-all, reader-power, reader-pause, tokens, capacity, pause-long, wipe-two, replace, partition-long, term-one | 673,069 | 966,283 | 3.4 s | 0.6 s | **80 late answers of a reader** before the first fault. `capacity` was refused for the heap |
+| 8 | a2ea2017 | Shared | 8,000 | kill-all, clock-and-kill, kill-long, wipe-two, reader-power, corrupt-source, power-all, kill-in-catch-up | 269,819 | 664,281 | 8.4 s | 1.2 s | Incomplete: the script gave up on one feed copy with 240 flipped bits while it was being repaired. The rest passed |
 
 ### Errors of the checker
 
@@ -76,6 +80,8 @@ Each first appeared as a violation.
 - Run 2: it expected `CART_NOT_FOUND` for an unknown cart, where the manual also permits `NOT_HELD` and `NOT_PURCHASED`. It did not expect `ALREADY_PURCHASED` for a release or extension, or `EVENT_ARCHIVED` for an exchange's new event.
 - Run 3: it took a cart's state from the first row of an export, but the scanned items of a refunded cart stay `SOLD`.
 - Run 4: it counted 52 commands as unanswered whose whole stream was rejected for its token, and expected another code than `CANCELLED` for a revoked token's stream.
+- Run 7: it counted 12 pipelined requests as unanswered whose connection had closed after a 401.
+- Run 8: it allowed 40 retries for a feed, and advanced a backup that the run had not taken.
 
 ## Not covered
 
