@@ -5,6 +5,7 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.grpc.ForwardingServerCall;
+import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -96,7 +97,9 @@ public final class RequestLimits {
                 return;
             }
             try {
-                byte[] bytes = message.readNBytes(maxRequestBytes + 1);
+                // Without the length, readNBytes allocates 16 KiB for each request.
+                int maxLength = message instanceof KnownLength ? message.available() : Integer.MAX_VALUE;
+                byte[] bytes = message.readNBytes(Math.min(maxLength, maxRequestBytes + 1));
                 if (bytes.length > maxRequestBytes) {
                     rejectOversizedRequest();
                 } else {
