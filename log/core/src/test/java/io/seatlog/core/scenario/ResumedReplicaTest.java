@@ -12,7 +12,6 @@ import io.seatlog.core.testing.Settings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The monotonic clock of R2 has stood still, so its clock samples are older than they seem. */
@@ -43,10 +42,10 @@ class ResumedReplicaTest extends ClockScenario {
         assertNoStartBeforeSubmission(R2, retry, submittedAt);
     }
 
-    /** After the short freeze the peers step back to the time of R2, before timestamps that are used up. */
+    /** After the short freeze the peers step back to the time of R2. */
     @ParameterizedTest(name = "frozen for {0} ms")
-    @CsvSource({"1500, NO_QUORUM", "8000, EXECUTED"})
-    void retryWithCurrentIdStartsNoHoldEarlyAfterQueuedHeartbeats(long frozenMillis, Outcome expectedOutcome) {
+    @ValueSource(longs = {1500, 8000})
+    void retryWithCurrentIdStartsNoHoldEarlyAfterQueuedHeartbeats(long frozenMillis) {
         startThreeReplicas();
         Request request = createRequest("retry", KEY);
         cluster.sentPackets.clear();
@@ -57,10 +56,8 @@ class ResumedReplicaTest extends ClockScenario {
         Attempt attempt = submitRequest(R2, request);
         runFor(2 * SECOND);
 
-        if (hasExecuted(R2, request)) {
-            assertNoStartBeforeSubmission(R2, request, submittedAt);
-        }
-        assertThat(attempt.outcome).isEqualTo(expectedOutcome);
+        assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
+        assertNoStartBeforeSubmission(R2, request, submittedAt);
     }
 
     /** Each peer's first heartbeat from the freeze arrives 110 ms after the retry, and shows no standstill. */

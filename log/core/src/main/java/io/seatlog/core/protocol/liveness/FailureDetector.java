@@ -223,6 +223,12 @@ public final class FailureDetector {
         return getPeerMask(peer -> peer.isVoter() && peer.isInContact(now));
     }
 
+    /** Returns the peers in contact if they and this replica are exactly a quorum, or else 0. */
+    public int getRequiredMask() {
+        int contactMask = getContactMask();
+        return Integer.bitCount(contactMask) + 1 == config.thresholds().getQuorumSize() ? contactMask : 0;
+    }
+
     public int getSuspectedMask() {
         return getPeerMask(peer -> peer.isSuspected);
     }

@@ -68,11 +68,12 @@ public final class Abstentions {
 
     /**
      * A silent replica has to stamp above its peers' abstentions when it returns, so they stay close to the clock. Only
-     * when its lease is about to end do they move far enough ahead to replace it.
+     * when its lease is about to end do they move far enough ahead to replace it. Abstaining from a member of the only quorum
+     * could decide nothing, and would block its instances until a recovery ballot.
      */
     public void abstainFromPeers(int silentMask) {
         long now = clock.getMonotonicMicros();
-        int abstainedMask = silentMask != 0 && detector.hasQuorum() ? silentMask : 0;
+        int abstainedMask = silentMask != 0 && detector.hasQuorum() ? silentMask & ~detector.getRequiredMask() : 0;
         for (int coordinator = 0; coordinator < lastSentAt.length; coordinator++) {
             if ((abstainedMask >> coordinator & 1) == 0) {
                 abstainingSince[coordinator] = now;
