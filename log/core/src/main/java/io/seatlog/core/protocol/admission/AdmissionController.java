@@ -40,6 +40,7 @@ public final class AdmissionController {
     private final ClusterClock clock;
     private final RateLimit limit;
     private final RetryWatcher retryWatcher;
+    private final SustainedRate sustainedRate = new SustainedRate();
     private final SubmissionSplitter splitter = new SubmissionSplitter();
     private final PacedQueue newCommands = new PacedQueue();
 
@@ -82,6 +83,7 @@ public final class AdmissionController {
     public void continueFrom(AdmissionController previous) {
         window.continueFrom(previous.window);
         newCommands.continueFrom(previous.newCommands);
+        sustainedRate.continueFrom(previous.sustainedRate);
         proposer.continueFrom(previous.proposer);
     }
 
@@ -199,6 +201,7 @@ public final class AdmissionController {
         long maxWaitMicros = Timeouts.MAX_QUEUE_DELAY - load.getQueueingMicros();
         isShedding = newCommands.expireEntries(now - maxWaitMicros, this::refuseEntry)
                 || (isShedding && now - limitedAt < Timeouts.MAX_QUEUE_DELAY);
+        updateSustainedRate(now);
         addTokens(retries, elapsedMicros);
         addTokens(newCommands, elapsedMicros);
         // A refusal now is a better answer than an unknown outcome at the deadline.
@@ -219,6 +222,16 @@ public final class AdmissionController {
         newCommands.expireEntries(Long.MAX_VALUE, this::refuseEntry);
         submissions.refuseFailed(Long.MAX_VALUE, Outcome.NO_QUORUM);
         submissions.refuseQueued(Outcome.NO_QUORUM);
+    }
+
+    private void updateSustainedRate(long now) {
+        double averageRate = newCommands.getAverageRate();
+        if (now - limitedAt >= Timeouts.MAX_QUEUE_DELAY) {
+            sustainedRate.recordRate(averageRate, now);
+        } else if (!load.hasSaturatedLinks()) {
+            newCommands.setAverageRate(
+                    sustainedRate.restoreRate(averageRate, (double) getRateLimit(), load.getQueueingMicros(), now));
+        }
     }
 
     private void addTokens(PacedQueue queue, long elapsedMicros) {

@@ -39,6 +39,10 @@ final class PacedQueue {
         return averageRate;
     }
 
+    void setAverageRate(double rate) {
+        averageRate = rate;
+    }
+
     /** Every entry with a lower sequence number has left the queue. */
     long getFirstSequence() {
         return firstSequence;

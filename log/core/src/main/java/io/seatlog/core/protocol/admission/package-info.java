@@ -8,6 +8,8 @@
  * <ul>
  *   <li>The recent rate is the queue's average over 1 s. For new commands it is at least the mean of the replicas, and
  *       for retries half of their sum. While the links to every quorum are saturated, retries also leave at the mean.
+ *   <li>When a delay ends, the recent rate returns to three quarters of what it was before commands had to wait, then to half
+ *       of that, and so on.
  *   <li>The headroom is 32,768 commands/s per core. It halves in 50 ms at twice the target delay. Without delay it
  *       doubles in 100 ms, or in 1 s while commands are refused. After a storm of a suspected replica, it does not fall
  *       for 2.5 s.
