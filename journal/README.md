@@ -7,6 +7,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 
 - [One admission controller](admission-controller.md)
 - [A short stall caused seconds of refusals](admission-after-a-stall.md)
+- [Admission and short stalls of the executors](executor-stalls.md)
 - [Admission under overload](admission.md)
 - [Adopting 0.5.0 as a new team](adoption-check.md)
 - [Giving up on a silent replica after 40 ms](announcement-deadline.md)

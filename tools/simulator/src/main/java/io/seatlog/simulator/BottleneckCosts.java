@@ -25,6 +25,7 @@ final class BottleneckCosts {
     private final Map<InstanceId, Integer> undecidedCommandCounts = new HashMap<>();
     private final long[] linkBusyUntil = new long[Regions.COUNT];
     private final ListMultimap<Integer, Long> queueingTimesByPeer = LinkedListMultimap.create();
+    private long nextStallAt;
 
     BottleneckCosts(Machine machine) {
         this.machine = machine;
@@ -36,10 +37,11 @@ final class BottleneckCosts {
             return 0;
         }
         if (kind == Stage.Kind.EXECUTOR && bottleneck.resource() == Resource.EXECUTOR) {
-            return bottleneck.computeMicros(items.stream()
-                    .flatMap(item -> ((QueuedInputs) item).inputs().stream())
-                    .mapToLong(this::countCommittedCommands)
-                    .sum());
+            return drawStallMicros(bottleneck)
+                    + bottleneck.computeMicros(items.stream()
+                            .flatMap(item -> ((QueuedInputs) item).inputs().stream())
+                            .mapToLong(this::countCommittedCommands)
+                            .sum());
         }
         if (kind != Stage.Kind.LOG || bottleneck.resource() != Resource.DISK) {
             return 0;
@@ -51,6 +53,16 @@ final class BottleneckCosts {
         return records.getCount() == 0
                 ? 0
                 : Math.max(Bottleneck.MIN_SYNC_MICROS, bottleneck.computeMicros(records.getSum()));
+    }
+
+    private long drawStallMicros(Bottleneck bottleneck) {
+        long now = machine.context.getTime();
+        if (bottleneck.maxStallMicros() == 0 || now < nextStallAt) {
+            return 0;
+        }
+        SeededRandom random = machine.context.random();
+        nextStallAt = now + random.drawUniform(0, 2 * Bottleneck.MEAN_STALL_GAP_MICROS);
+        return random.drawUniform(0, bottleneck.maxStallMicros());
     }
 
     /** Catch-up is not charged, because the transport gives it only what consensus leaves. */

@@ -47,6 +47,15 @@ class OverloadSimulationTest {
     }
 
     @Test
+    void refusesNothingNearTheCapacityOfExecutorsThatStall() {
+        var bottleneck = new Bottleneck(Resource.EXECUTOR, 3_500, /* maxStallMicros= */ 200_000);
+        LatencyReport report = runSeed(1, 3_240, FaultSchedule.NONE, bottleneck);
+
+        assertThat(report.getExecutedCount()).isEqualTo(report.getRequestCount());
+        assertThat(report.getOverallPercentiles().p50Millis()).isLessThan(300);
+    }
+
+    @Test
     void healthyRegionsStayFastAfterAHeal() {
         LatencyReport report = runSeed(FaultSchedule.ISOLATED_REGIONS, new Bottleneck(Resource.EXECUTOR, 30_000));
 

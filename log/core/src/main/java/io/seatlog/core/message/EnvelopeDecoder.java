@@ -239,7 +239,7 @@ public final class EnvelopeDecoder {
                 readFlag(),
                 readInt((1 << replicaCount) - 1),
                 new Message.LoadReport(
-                        new StageDelay(readValue(), readValue()),
+                        new StageDelay(readValue(), readValue(), readValue()),
                         readValue(),
                         readInt((1 << replicaCount) - 1),
                         readValue()),

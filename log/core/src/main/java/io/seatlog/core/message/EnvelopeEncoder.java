@@ -210,7 +210,7 @@ public final class EnvelopeEncoder {
         writeClockSample(clock)
                 .writeOptional(heartbeat.announcement(), this::writeAnnouncement)
                 .writeFlag(heartbeat.hasQuorum())
-                .writeValues(heartbeat.stuckMask(), delay.totalMicros(), delay.queueingMicros())
+                .writeValues(heartbeat.stuckMask(), delay.totalMicros(), delay.queueingMicros(), delay.weightedMicros())
                 .writeValues(
                         heartbeat.load().commandRate(),
                         heartbeat.load().criticalMask(),

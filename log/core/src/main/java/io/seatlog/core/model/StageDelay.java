@@ -4,16 +4,38 @@ package io.seatlog.core.model;
  * How long work waits at a replica's slowest stage.
  *
  * @param queueingMicros the part that a lower load would remove; a disk that is slow at any load adds nothing to it
+ * @param weightedMicros {@code queueingMicros} as it counts for the rate limit
  */
-public record StageDelay(long totalMicros, long queueingMicros) {
+public record StageDelay(long totalMicros, long queueingMicros, long weightedMicros) {
     public static final StageDelay NONE = new StageDelay(0, 0);
+
+    /** An executor's queue delays no vote, and throttling for each short stall would leave all executors idle. See journal/executor-stalls.md. */
+    private static final int EXECUTOR_DIVISOR = 4;
+
+    public StageDelay(long totalMicros, long queueingMicros) {
+        this(totalMicros, queueingMicros, queueingMicros);
+    }
+
+    /** Returns this delay with the weight of an executor's. */
+    public StageDelay weightAsExecutor() {
+        return new StageDelay(totalMicros, queueingMicros, queueingMicros / EXECUTOR_DIVISOR);
+    }
 
     /** Returns the part that remains at any load. */
     public long getSyncLatencyMicros() {
         return totalMicros - queueingMicros;
     }
 
+    /** Returns this delay with each part limited to {@code micros}. */
+    public StageDelay limitTo(long micros) {
+        return new StageDelay(
+                Math.min(totalMicros, micros), Math.min(queueingMicros, micros), Math.min(weightedMicros, micros));
+    }
+
     public StageDelay takeMaximum(StageDelay other) {
-        return new StageDelay(Math.max(totalMicros, other.totalMicros), Math.max(queueingMicros, other.queueingMicros));
+        return new StageDelay(
+                Math.max(totalMicros, other.totalMicros),
+                Math.max(queueingMicros, other.queueingMicros),
+                Math.max(weightedMicros, other.weightedMicros));
     }
 }

@@ -130,7 +130,7 @@ class EnvelopeCodecTest {
                     new Announcement(INTERVAL, 14, TIME),
                     true,
                     5,
-                    new Message.LoadReport(new StageDelay(21, 20), 22, 5, 195),
+                    new Message.LoadReport(new StageDelay(21, 20, 19), 22, 5, 195),
                     new Message.TableReport(24, 23, true),
                     new Message.BacklogReport(true, false),
                     15,

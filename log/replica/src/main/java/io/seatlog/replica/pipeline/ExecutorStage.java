@@ -71,7 +71,7 @@ final class ExecutorStage implements Stage<QueuedInputs> {
     }
 
     StageDelay getDelay(long monotonicMicros) {
-        return queue.getDelay(monotonicMicros);
+        return queue.getDelay(monotonicMicros).weightAsExecutor();
     }
 
     @Override

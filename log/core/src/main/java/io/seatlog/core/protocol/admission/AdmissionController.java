@@ -183,7 +183,9 @@ public final class AdmissionController {
         submissions.setDeadlineMicros(deadlineMicros);
         submissions.setMaxProposedCommands(tableLimit.computeMaxProposedCommands());
         readiness.updateState();
-        limit.recordDelay(load.getQueueingMicros(), elapsedMicros, isShedding);
+        // Slow syncs and a storm's recovery need the time that a longer queue at the executors would take from the 5 s.
+        boolean hasSlack = load.getSyncDelayMicros() == 0 && !storms.isRecovering();
+        limit.recordDelay(hasSlack ? load.getWeightedMicros() : load.getQueueingMicros(), elapsedMicros, isShedding);
         window.updateLimit(now, elapsedMicros, readiness.getExecutionLagMicros(), deadlineMicros);
         instances.updateCount(clock.getClusterMicros() - readiness.getExecutionLagMicros());
         storms.runChecks();

@@ -32,6 +32,7 @@ public final class ClusterLoad {
     private long totalRate;
     private long quorumDelayMicros;
     private long queueingMicros;
+    private long weightedMicros;
     private long syncDelayMicros;
     private long syncDelayUpdatedAt;
     private long linksSaturatedUntil;
@@ -78,6 +79,11 @@ public final class ClusterLoad {
         return queueingMicros;
     }
 
+    /** Like {@link #getQueueingMicros}, for {@link StageDelay#weightedMicros}. */
+    long getWeightedMicros() {
+        return weightedMicros;
+    }
+
     /** Returns the commands per second that all replicas together have recently proposed. */
     long getTotalRate() {
         return totalRate;
@@ -121,10 +127,10 @@ public final class ClusterLoad {
                 .sorted()
                 .toArray();
         updateSyncDelay(syncLatencies[Math.min(quorumSize, delays.size()) - 1], syncWaitMicros, elapsedMicros);
-        long longestMicros = 0;
+        StageDelay longest = StageDelay.NONE;
         for (int index = 0; index < delays.size(); index++) {
             if (index < quorumSize || delays.get(index).totalMicros() < getOutlierMicros()) {
-                longestMicros = Math.max(longestMicros, delays.get(index).queueingMicros());
+                longest = longest.takeMaximum(delays.get(index));
             }
         }
         if (hasQueueToEveryQuorum()) {
@@ -136,10 +142,12 @@ public final class ClusterLoad {
                 || !containsPunctualQuorum(config.thresholds().getAllMask(), detector.getCommitTimeout())) {
             // Each sender may have a different congested link. None of them is then a fault of a minority.
             for (Peer peer : detector.getPeers()) {
-                longestMicros = Math.max(longestMicros, getLinkDelayMicros(peer));
+                long linkMicros = getLinkDelayMicros(peer);
+                longest = longest.takeMaximum(new StageDelay(linkMicros, linkMicros));
             }
         }
-        queueingMicros = Math.min(longestMicros, queueingMicros + elapsedMicros);
+        queueingMicros = Math.min(longest.queueingMicros(), queueingMicros + elapsedMicros);
+        weightedMicros = Math.min(longest.weightedMicros(), weightedMicros + elapsedMicros);
     }
 
     private void updateSyncDelay(long quorumLatencyMicros, long ownWaitMicros, long elapsedMicros) {
@@ -201,9 +209,11 @@ public final class ClusterLoad {
         // A heartbeat waits behind the sync that it would report, so a silent peer is assumed to be as slow as this
         // replica.
         long silence = clock.getMonotonicMicros() - peer.heartbeatReceivedAt - Timeouts.HEARTBEAT_INTERVAL;
-        var unreported =
-                new StageDelay(Math.min(silence, ownDelay.totalMicros()), Math.min(silence, ownDelay.queueingMicros()));
         long linkMicros = linkDelayMicros.applyAsLong(peer.index);
-        return heartbeat.load().delay().takeMaximum(unreported).takeMaximum(new StageDelay(linkMicros, linkMicros));
+        return heartbeat
+                .load()
+                .delay()
+                .takeMaximum(ownDelay.limitTo(silence))
+                .takeMaximum(new StageDelay(linkMicros, linkMicros));
     }
 }
