@@ -331,6 +331,23 @@ class NamedTokenTest {
         assertThat(otherFeedEnd).isNotDone();
     }
 
+    /** A repeated POST bypasses the decoder and the token's lookup. */
+    @Test
+    void revocationEndsTheCommandsOfAnOpenHttpConnection() throws Exception {
+        String token = tokenFile.addToken("kiosk", Set.of(Scope.READ, Scope.SELL));
+        waitForReadStatus(token, 200);
+        String request = HttpTestClient.formatPost("{}").replace("Host:", "Authorization: Bearer " + token + "\r\nHost:");
+        try (var client = new HttpTestClient(replica.self.httpPort(), replica.createSslContext())) {
+            assertThat(client.sendRequest(request).status()).isEqualTo(400);
+            assertThat(client.sendRequest(request).status()).isEqualTo(400);
+
+            tokenFile.revokeToken("kiosk");
+            waitForReadStatus(token, 401);
+
+            assertThat(client.sendRequest(request).status()).isEqualTo(401);
+        }
+    }
+
     @Test
     void malformedFileKeepsThePreviousTokens() throws Exception {
         String content = Files.readString(tokenFile.getPath());

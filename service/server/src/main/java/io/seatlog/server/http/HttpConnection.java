@@ -53,6 +53,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private static final int OTHER_REQUEST_WEIGHT = 8;
     // The heap objects of a pending request, and of a response without its body.
     private static final long MESSAGE_OVERHEAD_BYTES = 512;
+    // A client whose POSTs never match a pattern pays for few new ones.
+    private static final int DECODED_POSTS_PER_PATTERN = 16;
     private static final int MAX_WRITES_PER_FLUSH = 1024;
     private static final int IDLE_TIMEOUT_SECONDS = 300;
     private static final int LINGER_SECONDS = 2;
@@ -79,6 +81,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             new IdleStateHandler(/* observeOutput= */ true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     private @Nullable ChannelHandlerContext shortcutOutput;
     private @Nullable KnownHeaders knownHeaders;
+    private @Nullable KnownPost knownPost;
+    private int decodedPostCount;
 
     /** As they were before the last authentication. */
     private @Nullable TokenTable tokens;
@@ -112,6 +116,33 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     }
 
     private boolean takeShortcut(ByteBuf input) {
+        return dispatchKnownPost(input) || answerKnownGet(input);
+    }
+
+    private boolean dispatchKnownPost(ByteBuf input) {
+        KnownPost known = knownPost;
+        // Netty's decoder keeps reading while it emits no message, which would defeat the backpressure.
+        if (known == null || !channel.config().isAutoRead() || !acceptingRequests || connection.isEvicted() || haveTokensChanged()) {
+            return false;
+        }
+        KnownPost.DecodedPost post = known.decodeRequest(input);
+        if (post == null) {
+            return false;
+        }
+        caller = known.caller;
+        isHeadRequest = false;
+        dispatchRequest(router.matchRequest(post.head()), post.body());
+        return true;
+    }
+
+    private void rememberPost(HttpRequest head) {
+        String text = decoder.takeRequestText();
+        if (text != null && decodedPostCount++ % DECODED_POSTS_PER_PATTERN == 0) {
+            knownPost = KnownPost.parseHead(text, head, caller);
+        }
+    }
+
+    private boolean answerKnownGet(ByteBuf input) {
         if (knownHeaders == null
                 || shortcutOutput == null
                 || !acceptingRequests
@@ -191,6 +222,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         if (security != null && haveTokensChanged()) {
             tokens = security.getTokens();
             knownHeaders = null;
+            knownPost = null;
+            decodedPostCount = 0;
         }
         caller = security == null ? Caller.UNRESTRICTED : security.authenticateRequest(head);
         if (!match.route().access().isPublic()) {
@@ -206,6 +239,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             return;
         }
         request = match;
+        if (head.method().equals(HttpMethod.POST) && !match.route().access().isPublic()) {
+            rememberPost(head);
+        }
         if (HttpUtil.is100ContinueExpected(head)) {
             completeResponse(reserveResponse(), OutgoingResponse.CONTINUE);
         }
@@ -239,7 +275,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private void dispatchRequest(Router.Match match, byte[] bodyBytes) {
         HttpRequest head = match.head();
         acceptingRequests = HttpUtil.isKeepAlive(head);
-        rememberHeaders(match);
+        if (head.method().equals(HttpMethod.GET)) {
+            rememberHeaders(match);
+        }
         PendingResponse pending = reserveResponse();
         pending.weight = head.method().equals(HttpMethod.POST) ? 1 : OTHER_REQUEST_WEIGHT;
         pendingWeight += pending.weight;

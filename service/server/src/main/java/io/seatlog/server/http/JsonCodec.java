@@ -27,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Converts between JSON and the API's messages. Unlike protobuf's JSON mapping, it has 64-bit values as numbers. */
 public final class JsonCodec {
-    private static final List<String> COMMAND_FIELDS = List.of("requestId", "operation", "seats", "owner", "ttlMs");
+    static final List<String> COMMAND_FIELDS = List.of("requestId", "operation", "seats", "owner", "ttlMs");
     private static final Pattern REPEATED_FIELD = Pattern.compile("Duplicate property \"(.*?)\"");
     private static final int CONTEXT_BYTES = 24;
     // The default buffer pool is one queue, on which the event loops would contend.
@@ -41,6 +41,11 @@ public final class JsonCodec {
 
     /** Checks the fields' presence and types; {@link CommandEncoder} checks their values. */
     static Command parseCommand(byte[] body) throws InvalidInputException {
+        Command command = CommandScanner.scanCommand(body);
+        return command == null ? parseAnyCommand(body) : command;
+    }
+
+    static Command parseAnyCommand(byte[] body) throws InvalidInputException {
         JsonNode root = parseObject(body);
         for (Map.Entry<String, JsonNode> field : root.properties()) {
             if (!COMMAND_FIELDS.contains(field.getKey())) {

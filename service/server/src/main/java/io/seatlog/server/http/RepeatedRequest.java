@@ -5,9 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A cursor over the bytes of a request whose headers are {@link KnownHeaders}. A {@link Shortcut} reads the target from it.
+ * A cursor over the bytes of a request whose headers match a {@link HeaderPattern}. A {@link Shortcut} reads the target from it.
  * Confined to an event loop, which reuses it.
  */
 public final class RepeatedRequest {
@@ -26,7 +27,9 @@ public final class RepeatedRequest {
     private int limit;
 
     boolean acceptsGzip;
-    String ifNoneMatch = "";
+
+    /** Of the header that the {@link HeaderPattern} captures. */
+    String capturedValue = "";
 
     private RepeatedRequest() {}
 
@@ -57,6 +60,15 @@ public final class RepeatedRequest {
         while (position < limit && bytes[position] >= minCharacter && bytes[position] <= '~') {
             position++;
         }
+    }
+
+    /** Returns null if fewer than {@code byteCount} bytes follow. */
+    byte @Nullable [] readBytes(int byteCount) {
+        if (byteCount > limit - position) {
+            return null;
+        }
+        position += byteCount;
+        return Arrays.copyOfRange(bytes, position - byteCount, position);
     }
 
     /** Advances past {@code text} if it follows. */
@@ -90,6 +102,6 @@ public final class RepeatedRequest {
 
     /** Whether the route would answer with 304. */
     public boolean hasEntityTag(String entityTag) {
-        return !ifNoneMatch.isEmpty() && Response.containsEntityTag(ifNoneMatch, entityTag);
+        return !capturedValue.isEmpty() && Response.containsEntityTag(capturedValue, entityTag);
     }
 }

@@ -38,17 +38,17 @@ final class RequestDecoder extends HttpRequestDecoder {
         super.decode(context, input, messages);
         int byteCount = input.readerIndex() - start;
         boolean isComplete = !messages.isEmpty() && messages.getLast() instanceof LastHttpContent;
-        boolean isWholeGet = isBetweenRequests
-                && isComplete
+        boolean isWholeHead = isBetweenRequests
+                && !messages.isEmpty()
                 && messages.getFirst() instanceof HttpRequest head
-                && head.method().equals(HttpMethod.GET);
-        lastRequestText = isWholeGet && byteCount <= RepeatedRequest.MAX_BYTES
+                && (head.method().equals(HttpMethod.GET) ? isComplete : head.method().equals(HttpMethod.POST));
+        lastRequestText = isWholeHead && byteCount <= RepeatedRequest.MAX_BYTES
                 ? input.toString(start, byteCount, StandardCharsets.ISO_8859_1)
                 : null;
         isBetweenRequests = isComplete || (isBetweenRequests && byteCount == 0);
     }
 
-    /** Returns the request that was decoded last, once, if it is a short GET without a body that arrived in one piece. */
+    /** Returns what was decoded last, once, if it is a GET without a body or the head of a POST, is short, and arrived in one piece. */
     @Nullable
     String takeRequestText() {
         String text = lastRequestText;
