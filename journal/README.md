@@ -27,6 +27,8 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Check values for seats and stored results](check-values.md)
 - [The time of CI](ci-time.md)
 - [Closing each burst with a repair](closing-repairs.md)
+- [Commands on many HTTP connections](commands-over-http.md)
+- [What is left of the CPU time](remaining-cpu.md)
 - [Client authentication](client-authentication.md)
 - [Encoding commands in the client](client-encoding.md)
 - [When the client retries](client-failover.md)

@@ -38,7 +38,19 @@ Five replicas at 400,000 commands/s on 12 cores of a busy Intel Xeon, in runs of
 | Before | 211.8, 210.7 | 215.2, 212.7 | 218.0 |
 | Closing repairs | 215.8, with a busy compiler | 212.5, 213.8 | 212.4, 212.9 |
 
+On 32 cores of an AMD EPYC, alternating three times. Each run of 8 s starts with the onset of the loss.
+
+| Loss | Version | p99, ms | Median of the seconds' p99, ms |
+|---|---|---|---|
+| None | Before; now | | 214.7, 214.3, 213.2; 212.6, 212.5, 212.9 |
+| 1% | Before | 216.8, 216.8, 216.1 | 215.7, 215.2, 215.2 |
+| | Now | 215.0, 213.9, 215.2 | 214.0, 212.9, 213.4 |
+| 5% | Before | 219.6, 219.6, 220.3 | 217.1, 216.6, 217.3 |
+| | Now | 220.9, 218.2, 218.0 | 215.4, 213.4, 213.8 |
+
+The host withheld more CPU time from the runs before, so the third pair is the fairest.
+
 ## What remains, and what failed
 
-- The sender learns of the first loss after one round trip. Until then it repairs as on a clean path, which shows in the p99 of a run of a few seconds. Closing every burst would add about 1% of CPU time, by calculation.
+- The sender learns of the first loss after one round trip. Until then it repairs as on a clean path, which shows in the p99 of a run of a few seconds. Closing every burst would add 1 to 2% of CPU time, by estimate.
 - The first version also closed the bursts of `BULK`, where no latency counts. `WindowLimitTest` then lost two messages in loss bursts of 200 datagrams.

@@ -336,7 +336,8 @@ class NamedTokenTest {
     void revocationEndsTheCommandsOfAnOpenHttpConnection() throws Exception {
         String token = tokenFile.addToken("kiosk", Set.of(Scope.READ, Scope.SELL));
         waitForReadStatus(token, 200);
-        String request = HttpTestClient.formatPost("{}").replace("Host:", "Authorization: Bearer " + token + "\r\nHost:");
+        String request =
+                HttpTestClient.formatPost("{}").replace("Host:", "Authorization: Bearer " + token + "\r\nHost:");
         try (var client = new HttpTestClient(replica.self.httpPort(), replica.createSslContext())) {
             assertThat(client.sendRequest(request).status()).isEqualTo(400);
             assertThat(client.sendRequest(request).status()).isEqualTo(400);

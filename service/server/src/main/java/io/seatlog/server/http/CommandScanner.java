@@ -107,7 +107,10 @@ final class CommandScanner {
         skipWhitespace();
         int start = position;
         long number = 0;
-        while (position < json.length && position - start < MAX_DIGITS && json[position] >= '0' && json[position] <= '9') {
+        while (position < json.length
+                && position - start < MAX_DIGITS
+                && json[position] >= '0'
+                && json[position] <= '9') {
             // With 19 digits, an overflow gives a negative value.
             number = 10 * number + json[position++] - '0';
         }

@@ -122,7 +122,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private boolean dispatchKnownPost(ByteBuf input) {
         KnownPost known = knownPost;
         // Netty's decoder keeps reading while it emits no message, which would defeat the backpressure.
-        if (known == null || !channel.config().isAutoRead() || !acceptingRequests || connection.isEvicted() || haveTokensChanged()) {
+        if (known == null
+                || !channel.config().isAutoRead()
+                || !acceptingRequests
+                || connection.isEvicted()
+                || haveTokensChanged()) {
             return false;
         }
         KnownPost.DecodedPost post = known.decodeRequest(input);

@@ -54,8 +54,9 @@ final class KnownPost {
         }
         HeaderPattern pattern = HeaderPattern.parseHead(text, HeaderPattern.CapturedHeader.CONTENT_LENGTH, 1);
         String minEpoch = headers.get(EpochCheck.HEADER);
-        HttpHeaders routedHeaders =
-                minEpoch == null ? EmptyHttpHeaders.INSTANCE : new DefaultHttpHeaders().set(EpochCheck.HEADER, minEpoch);
+        HttpHeaders routedHeaders = minEpoch == null
+                ? EmptyHttpHeaders.INSTANCE
+                : new DefaultHttpHeaders().set(EpochCheck.HEADER, minEpoch);
         return pattern == null ? null : new KnownPost(pattern, routedHeaders, caller);
     }
 

@@ -41,7 +41,9 @@ final class RequestDecoder extends HttpRequestDecoder {
         boolean isWholeHead = isBetweenRequests
                 && !messages.isEmpty()
                 && messages.getFirst() instanceof HttpRequest head
-                && (head.method().equals(HttpMethod.GET) ? isComplete : head.method().equals(HttpMethod.POST));
+                && (head.method().equals(HttpMethod.GET)
+                        ? isComplete
+                        : head.method().equals(HttpMethod.POST));
         lastRequestText = isWholeHead && byteCount <= RepeatedRequest.MAX_BYTES
                 ? input.toString(start, byteCount, StandardCharsets.ISO_8859_1)
                 : null;

@@ -14,8 +14,8 @@ class CommandScannerTest {
             "{\"requestId\":\"a-1\",\"operation\":\"hold\",\"seats\":[0,2147483647],\"owner\":7,\"ttlMs\":60000}",
             " {\"owner\": 9223372036854775807, \"seats\": [ 10 ], \"operation\": \"REFUND\", \"requestId\": \"\"}\r\n");
 
-    private static final List<String> FRAGMENTS =
-            List.of("0", "9", "-", ".", "e", ",", ":", "\"", "\\", "]", "}", " ", "\f", "\0", "é", "null", ",\"owner\":1");
+    private static final List<String> FRAGMENTS = List.of(
+            "0", "9", "-", ".", "e", ",", ":", "\"", "\\", "]", "}", " ", "\f", "\0", "é", "null", ",\"owner\":1");
 
     @Test
     void readsTheUsualForms() throws InvalidInputException {
