@@ -35,6 +35,13 @@ My first fix subtracted that margin from the peer's truncation. An idle peer tru
 
 With the margin, 1,100 such seeds with 2,844 discards passed, and 400 with changes of members. An ordinary sweep discards in about one seed of 100.
 
+## A store that fills during a transfer
+
+In `slow-laggard`, the replica served 44 s after its link had recovered, against a limit of 30. Its store had filled with instances from before its snapshot, so it had ignored 46 s of later ones.
+Only the source still had those. That peer was the farthest, and one slice per coordinator and round trip closed the gap in 22 s.
+
+Larger slices would save about 9 s, by arithmetic. Instead, a full laggard now discards what its arriving snapshot covers, so that no gap opens while the source's own store has room.
+
 ## Limits
 
 A replica that has entered an epoch without its state cannot save a checkpoint, so it discards only once per start. A [long transfer](full-size-runs.md#the-second-rebuild) uses the same mechanism.

@@ -6,7 +6,8 @@ import io.seatlog.core.protocol.liveness.Peer;
 import io.seatlog.core.protocol.store.InstanceStore;
 
 /**
- * Drops the instances that more than f peers have executed and truncated, to free a full laggard's reserve, or during a long transfer.
+ * Drops the instances that more than f peers have executed and truncated, to free a full laggard's reserve, or during a long transfer or one
+ * that finds the store full.
  * The laggard then votes as after a snapshot, but executes nothing until it has one. See journal/discarded-backlog.md.
  */
 final class BacklogDiscarder {
@@ -21,7 +22,8 @@ final class BacklogDiscarder {
     }
 
     void runChecks() {
-        if (!(parts.backlogLimit.isReserveInUse() || hasUselessBacklog()) || parts.compaction.isDiscardUnsaved()) {
+        if (!(parts.backlogLimit.isReserveInUse() || hasUselessBacklog() || isFullDuringTransfer())
+                || parts.compaction.isDiscardUnsaved()) {
             return;
         }
         long through = findDiscardableThrough();
@@ -44,6 +46,11 @@ final class BacklogDiscarder {
     private boolean hasUselessBacklog() {
         return parts.snapshotFetcher.isPreliminary()
                 && parts.store.getRetainedBytes() > parts.config.heap().retentionBytes() / 2 * 3;
+    }
+
+    /** The laggard would otherwise ignore the instances that must follow the snapshot, and pull them later from its source alone. */
+    private boolean isFullDuringTransfer() {
+        return parts.snapshotFetcher.getWatermark() > 0 && parts.backlogLimit.isFull();
     }
 
     /** With fewer copies of the state, f lost disks could lose a command. */

@@ -70,6 +70,23 @@ class BoundedStateTest extends LaggardScenario {
         assertThat(getReplica(R4).getState()).isEqualTo(LogStatus.State.SERVING);
     }
 
+    /** The instance store holds 10 s of the load, and the transfer runs from the 7th to the 13th. */
+    @Test
+    void fullLaggardDiscardsWhatItsSnapshotCoversInsteadOfIgnoringNewInstances() {
+        startLaggard(createSettings().setMaxStoreBytes(2 * MAX_STORE_BYTES));
+        cluster.addDropRule(packet -> packet.hasType(SnapshotRequest.class));
+        runLoad(7 * SECOND, _ -> false);
+        cluster.clearDropRules();
+        runSlowTransfer(6 * SECOND);
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
+
+        runLoadUntil(() -> getReplica(R4).getState() == LogStatus.State.SERVING);
+
+        assertThat(cluster.sentPackets).noneMatch(packet -> packet.receiver() == R4 && packet.hasType(Payload.class));
+        assertThat(getReplica(R4).getMetric(Metric.DISCARDED_BACKLOGS_TOTAL)).isPositive();
+        settleCluster();
+    }
+
     /** R3 reports that it has truncated nothing, but R4 ignores more than f peers, and so sends no pull. */
     @Test
     void fullLaggardFetchesSnapshotAlthoughOnePeerRetainsItsInstances() {

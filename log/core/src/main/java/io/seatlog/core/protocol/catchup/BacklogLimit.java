@@ -211,7 +211,7 @@ public final class BacklogLimit {
         advancedPosition = outbox.getPosition();
     }
 
-    private boolean isFull() {
+    public boolean isFull() {
         return countBacklogBytes() > computeMaxBytes();
     }
 
