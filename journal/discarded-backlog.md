@@ -33,7 +33,7 @@ The laggard now stays 2 s further behind each peer's decided watermark.
 
 My first fix subtracted that margin from the peer's truncation. An idle peer truncates only up to its last instance, so the last burst was never discarded.
 
-With the margin, 1,100 such seeds with 2,844 discards passed, and 400 with changes of members. An ordinary sweep discards in about one seed of 100.
+With the margin, 1,100 such seeds with 2,844 discards passed, and 400 with changes of members. An ordinary sweep discarded in about one seed of 100.
 
 ## A store that fills during a transfer
 
@@ -41,6 +41,7 @@ In `slow-laggard`, the replica served 44 s after its link had recovered, against
 Only the source still had those. That peer was the farthest, and one slice per coordinator and round trip closed the gap in 22 s.
 
 Larger slices would save about 9 s, by arithmetic. Instead, a full laggard now discards what its arriving snapshot covers, so that no gap opens while the source's own store has room.
+Then 1,400 seeds with 306 discards passed, and 200 with changes of members, which had none.
 
 ## Limits
 

@@ -132,3 +132,5 @@ counts towards the negotiated limit. Moving old buckets to disk would need no li
 
 **A laggard without a reserve.** It could drop the instances that more than f peers have truncated, and abstain from them as after a snapshot. But the executor's graph holds the proposals of each coordinator whose
 prefix has no gap, so the laggard would also have to give up its state, durably. It [now does so](discarded-backlog.md), to free the reserve.
+
+Both mechanisms are therefore still in use, and `OversizedTableTest` and `LaggardReserveTest` pass. A search for methods without a caller found none in the code for checkpoints, transfers and heap budgets.

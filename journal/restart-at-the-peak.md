@@ -42,6 +42,28 @@ and 8 bytes per item and per owner are sorted into 512 partitions that fit the c
 
 **The heap's margin.** It follows the allocation rate of 6 s, and a restore allocates 1 GB/s for longer than that. The heap never shrinks, so a restart left up to 3 GiB more RSS. Allocation now counts only while the replica serves.
 
+With 65 s of downtime instead of five minutes, on 12 cores, `long-outage` then had a largest RSS of 2,863 MiB. The whole scenario had taken 4,251 MiB before this change and the limit of that margin to half of the live data.
+
+## On separate machines
+
+With all of these changes, Frankfurt was killed for 10 s at 600,000 commands/s, once. The RSS was 15.0 to 15.2 GiB before that.
+
+| Seconds after the start | Before | After |
+|---|---|---|
+| Files read | Not recorded | 4.5 |
+| State restored | 30 | 27 |
+| A peer's checkpoint | Needed | Not needed |
+| Serving | Not within 60; 164 in another run, when the peak ended | 67 |
+
+The other four executed only about 400,000 commands/s for 30 s of that time, which shortened the backlog. **The target of 30 s is missed.**
+
+### What stands in the way
+
+- **The executor's headroom.** The backlog is the checkpoint's age, the downtime, the start and the restore: over 40 s of commands. Even after a restore at its limit of 6 s, serving within 30 s would need 2.6 times the load's rate, by arithmetic.
+- **The restore shares its cores** with the live log, the pulls and the compiler. Half of the time for the carts' records is now in prefetches.
+- **A peak multiplies the records.** A short-lived cart is written up to three times, and postponed images keep those deltas. Skipping the records that a later image covers would need each table to know the age of each partition.
+- **Applying a peer's deltas to the running state** would need no headroom. But the request table would have to follow, which takes 36 s at the rate of a transfer, and every derived index would need an incremental restore.
+
 ## Captures
 
 At the peak on separate machines, captures took 7.8% of the executors' samples, and the events' status records were 31% of that. Each slice drained every table, so the busy events were written again

@@ -28,6 +28,10 @@ The rates are the medians of `seatlog_peer_datagram_bytes_total` at the source, 
 A change of the route does, since the direct stream still delivers what it had accepted. On the separate machines, the receiver's host withheld up to 2.6 cores, which can make a link count as down.
 That this was the trigger there is an inference: those runs did not record routes.
 
+**On separate machines,** with 500 million seats, 100,000 commands/s and a real limit of 400 Mbit/s, both builds gained 31 to 33 MB/s of the 44 to 46 that they received; about 7 were the live log.
+After a cut of 0.5 s, the old build gained 23 MB/s and then nothing, in the 10 s that were observed. The new one gained 21 to 28 MB/s for 10 s, and then as before. Without load, it gained 36 to 38 MB/s.
+In the first 25 s after each wipe, the other regions' p99 was 290 to 420 ms, against 235 ms later.
+
 ## Repair symbols
 
 A transfer spent 8% on repair symbols even without loss. It now spends 1% after 10 s without a loss, since its retransmissions delay no command.
