@@ -26,8 +26,11 @@ final class BlockStream implements AutoCloseable {
 
     private static final int MAX_PREPARED_BLOCKS = 2;
 
-    /** @param clusterMicros the source's time when it sent the block */
-    record Item(StateReplayer.PreparedBlock prepared, long clusterMicros) {}
+    /**
+     * @param clusterMicros the source's time when it sent the block
+     * @param backlogMicros how far its feed extended beyond the block then
+     */
+    record Item(StateReplayer.PreparedBlock prepared, long clusterMicros, long backlogMicros) {}
 
     private final BlockingClientCall<?, FeedBlock> call;
     private final StateReplayer replayer;
@@ -76,7 +79,7 @@ final class BlockStream implements AutoCloseable {
             throw new IOException("the stream has ended");
         }
         var bytes = ByteBuffer.wrap(message.getBlock().toByteArray());
-        return new Item(replayer.prepareBlock(BlockCodec.decodeBlock(bytes)), message.getClusterMicros());
+        return new Item(replayer.prepareBlock(BlockCodec.decodeBlock(bytes)), message.getClusterMicros(), message.getBacklogMicros());
     }
 
     @Override

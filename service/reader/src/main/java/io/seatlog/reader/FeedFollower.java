@@ -305,7 +305,7 @@ final class FeedFollower {
             awaitConfirmation();
             long applyStartNanos = System.nanoTime();
             applyBlock(state, item.prepared());
-            clock.recordAppliedBlock(item.clusterMicros(), System.nanoTime() - applyStartNanos);
+            clock.recordAppliedBlock(item.clusterMicros() - item.backlogMicros(), System.nanoTime() - applyStartNanos);
             long elapsedNanos = System.nanoTime() - checkNanos;
             if (elapsedNanos > MAX_LAG.toNanos()) {
                 long ageMillis = measureAgeMillis(state);

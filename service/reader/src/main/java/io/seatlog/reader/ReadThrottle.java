@@ -32,7 +32,7 @@ final class ReadThrottle {
     }
 
     /**
-     * @param delayMicros from the source's sending of a block until it was applied
+     * @param delayMicros from when the source had a block until it was applied
      * @param applyNanos how long applying it took
      */
     void recordBlock(long delayMicros, long applyNanos) {

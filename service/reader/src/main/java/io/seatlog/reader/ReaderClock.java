@@ -65,7 +65,7 @@ final class ReaderClock implements StateClock {
         sample = new Sample(clusterMicros, readNanos.getAsLong());
     }
 
-    /** Records a block that its source has sent at {@code clusterMicros}, after {@link #addClusterTime}. */
+    /** Records a block that its source had from about {@code clusterMicros} on, after {@link #addClusterTime}. */
     void recordAppliedBlock(long clusterMicros, long applyNanos) {
         throttle.recordBlock(
                 Objects.requireNonNull(sample).estimateMicros(readNanos.getAsLong()) - clusterMicros, applyNanos);

@@ -114,9 +114,8 @@ final class RecordedVoters {
                     blocksByEndMicros.tailMap(request.getAfterMicros(), false).values()) {
                 Uninterruptibles.sleepUninterruptibly(
                         Duration.ofNanos(1000 * (block.getClusterMicros() - readClusterMicros())));
-                sendWhenReady(
-                        responses,
-                        block.toBuilder().setClusterMicros(readClusterMicros()).build());
+                long nowMicros = readClusterMicros();
+ sendWhenReady(responses, block.toBuilder().setClusterMicros(nowMicros).setBacklogMicros(Math.max(0, nowMicros - block.getClusterMicros())).build());
             }
             responses.onCompleted();
         }
