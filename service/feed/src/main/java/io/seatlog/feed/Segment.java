@@ -1,5 +1,6 @@
 package io.seatlog.feed;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -29,6 +30,7 @@ final class Segment {
     private static final int FORMAT_VERSION = 2;
 
     final Path file;
+    private final AtomicBoolean hasIndexFailed = new AtomicBoolean();
     private volatile SegmentIndex index;
     private volatile Range<Long> range;
     private volatile long byteCount;
@@ -122,6 +124,11 @@ final class Segment {
     /** Includes the index file. */
     long getByteCount() {
         return byteCount;
+    }
+
+    /** Returns whether it is the first. */
+    boolean recordIndexFailure() {
+        return !hasIndexFailed.getAndSet(true);
     }
 
     boolean isSealed() {

@@ -102,7 +102,9 @@ public final class SegmentMap {
             return new Candidates(
                     range, entry.getValue().findCandidateRanges(terms).subRangeSet(range));
         } catch (IOException exception) {
-            LOGGER.warn("Reading {} without its index: {}", entry.getValue().file, exception.toString());
+            if (entry.getValue().recordIndexFailure()) {
+                LOGGER.warn("Reading {} without its index: {}", entry.getValue().file, exception.toString());
+            }
             return new Candidates(range, ImmutableRangeSet.of(range));
         }
     }
