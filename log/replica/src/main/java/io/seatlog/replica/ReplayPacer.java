@@ -4,7 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.ExecutionListener;
 import java.time.Duration;
 
-/** Keeps the execution of a log before the start from outrunning the listener, which has no peers at that time. */
+/** Keeps the execution of a log before the start from outrunning the listener. */
 final class ReplayPacer {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
@@ -34,8 +34,10 @@ final class ReplayPacer {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (!listener.requestDurability(watermarkMicros)) {
             if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IllegalStateException("the log must be executed before the start, but the change feed has not"
-                        + " been written for " + TIMEOUT.toSeconds() + " s; repair its disk and start again");
+                throw new IllegalStateException(
+                        "the log must be executed before the start, but neither this change feed nor enough peers have stored its changes within "
+                                + TIMEOUT.toSeconds()
+                                + " s; repair the feed's disk or start the peers, and start again");
             }
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }

@@ -79,7 +79,10 @@ final class BlockStream implements AutoCloseable {
             throw new IOException("the stream has ended");
         }
         var bytes = ByteBuffer.wrap(message.getBlock().toByteArray());
-        return new Item(replayer.prepareBlock(BlockCodec.decodeBlock(bytes)), message.getClusterMicros(), message.getBacklogMicros());
+        return new Item(
+                replayer.prepareBlock(BlockCodec.decodeBlock(bytes)),
+                message.getClusterMicros(),
+                message.getBacklogMicros());
     }
 
     @Override

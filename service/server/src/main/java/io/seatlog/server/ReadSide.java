@@ -102,6 +102,26 @@ final class ReadSide implements AutoCloseable {
                         () -> readClusterMicros.getAsLong()));
         salesMetrics = new SalesMetrics(memberId, System.currentTimeMillis() * 1000);
         overview = new Overview(name, config.getReplicasById(), inventory.getSeats()::getSeatCount);
+        var _ = sampler.scheduleWithFixedDelay(
+                () -> connectPeersAfterWriteFailure(config),
+                Overview.SAMPLE_INTERVAL_MILLIS,
+                Overview.SAMPLE_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    /** A log that is executed before the start needs the peers' feeds instead of a failed disk, and its epoch is not known yet. */
+    private void connectPeersAfterWriteFailure(ClusterConfig config) {
+        if (epochNumber == 0
+                && !feedPeers.hasPeers()
+                && feed.getWriteFailure() != null
+                && config.replicas().size() > 1) {
+            connectPeers(config.getReplicasById(), config.getMaxFailures());
+        }
+    }
+
+    private void connectPeers(SortedMap<Integer, ReplicaConfig> replicas, int maxFailures) {
+        feedPeers.connectPeers(
+                List.copyOf(Maps.filterKeys(replicas, id -> id != memberId).values()), maxFailures);
     }
 
     ExecutionListener getListener() {
@@ -165,8 +185,7 @@ final class ReadSide implements AutoCloseable {
             epochNumber = epoch.number();
             SortedMap<Integer, ReplicaConfig> replicas = members.getReplicas(epoch);
             overview.setEpoch(epochNumber, epoch.clusterVersion(), replicas);
-            feedPeers.connectPeers(
-                    List.copyOf(Maps.filterKeys(replicas, id -> id != memberId).values()), epoch.maxFailures());
+            connectPeers(replicas, epoch.maxFailures());
         }
         replicaCount = epoch.members().size();
         return replicaCount;

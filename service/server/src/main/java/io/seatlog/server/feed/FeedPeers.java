@@ -33,6 +33,10 @@ public final class FeedPeers implements AutoCloseable {
         previousPeers.forEach(GrpcFeedPeer::close);
     }
 
+    public synchronized boolean hasPeers() {
+        return !peers.isEmpty();
+    }
+
     @Override
     public synchronized void close() {
         peers.forEach(GrpcFeedPeer::close);

@@ -107,7 +107,8 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
             cursorMicros = block.throughMicros();
             return FeedBlock.newBuilder()
                     .setBlock(UnsafeByteOperations.unsafeWrap(bytes))
-                    .setClusterMicros(queries.host.readClusterMicros()).setBacklogMicros(Math.max(0, queries.feed.getHeadMicros() - cursorMicros))
+                    .setClusterMicros(queries.host.readClusterMicros())
+                    .setBacklogMicros(Math.max(0, queries.feed.getHeadMicros() - cursorMicros))
                     .build();
         }
     }

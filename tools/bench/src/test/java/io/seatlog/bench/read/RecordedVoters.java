@@ -115,7 +115,12 @@ final class RecordedVoters {
                 Uninterruptibles.sleepUninterruptibly(
                         Duration.ofNanos(1000 * (block.getClusterMicros() - readClusterMicros())));
                 long nowMicros = readClusterMicros();
- sendWhenReady(responses, block.toBuilder().setClusterMicros(nowMicros).setBacklogMicros(Math.max(0, nowMicros - block.getClusterMicros())).build());
+                sendWhenReady(
+                        responses,
+                        block.toBuilder()
+                                .setClusterMicros(nowMicros)
+                                .setBacklogMicros(Math.max(0, nowMicros - block.getClusterMicros()))
+                                .build());
             }
             responses.onCompleted();
         }
