@@ -45,3 +45,8 @@ The first version remembered the latest average. A step from idle to 20 times th
 A rate now counts only if two samples, a second apart, both reach it.
 
 `ShortStallTest` covers both changes.
+
+## On processes
+
+With both changes, and with an [executor's delay counting a quarter](executor-stalls.md), `kill-two` passed two of two runs on 12 cores, with slowest answers of 626 and 749 ms.
+Before, it had failed both runs on those cores. The three changes were not timed separately there.

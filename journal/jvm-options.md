@@ -143,3 +143,16 @@ and 1.03 s, launcher included, in alternating runs. Writing the archive made the
 
 `-XX:+AutoCreateSharedArchive` would need no launcher code, but archives whatever runs first, even `--help`, and lets
 concurrent commands write the same file. The launcher instead keeps the archive of a successful command, by a rename.
+
+## The margin on many connections
+
+A margin of 3 s of allocation took the replica that serves `many-connections` to an RSS of 4,299 to 4,732 MiB, with about 1 GiB of live data. It allocated 870 MB/s for 80,000 commands/s.
+One run each on 12 cores, where the scenario's limit is 3,072 MiB:
+
+| Change | RSS, MiB |
+|---|---|
+| Before | 4,299 |
+| That margin is at most half of the live data. With a flight recording; the heap outgrew its limit during a checkpoint | 3,527 |
+| Also a unary request is read into an array of its length, not of 16 KiB: a third of all allocation. Other changes lie between the two builds | 2,635 |
+
+No other allocation site had over 1.2%. The cost of the smaller margin at millions of commands a second was not measured; there the deduplication table alone reaches gigabytes within a minute.
