@@ -36,8 +36,26 @@ Five replicas and the bench on 32 vCPUs of an AMD EPYC, at 600,000 commands/s, o
 | Without spinning | 600,000 | 222 to 252 | 0.79 | 0.49 (0.25) |
 | Without helpers for lanes | 587,000 | 229 to 667 | 0.94 | |
 
+## Preparing ahead
+
+A batch is known 100 to 200 ms before it can execute, but each step of the executor began by decoding its first batch, and then waited for a helper to prepare the others.
+A busy executor now announces each proposal, and `BatchPreparer` has a helper decode it and prepare all its commands. If that has not ended in time, or a command turns out to be a retry, the batch takes the old path.
+
+A scratch program fed the applier 600,000 commands/s in real time on four cores of the Xeon, and switched between both versions every second. The times are from a batch's release to its result, without captures.
+
+| Beside it | Version | p50, p90, p99 in ms | Cores |
+|---|---|---|---|
+| Nothing | Late | 0.69, 1.01, 1.34 | 0.89 |
+| | Ahead | 0.58, 0.90, 1.22 | 0.85 |
+| Six processes with bursts of up to 6 ms; two runs | Late | 1.8, 3.7, 11.0; 2.0, 4.1, 22.2 | 1.47, 1.49 |
+| | **Ahead** | 1.5, 2.9, 5.9; 1.5, 2.8, 4.6 | 1.40, 1.38 |
+
+So with cores of its own, the executor is far from its limit. It is the wait for a thread that has lost its core that makes the tail, and preparing ahead removes the longest such step.
+
 ## Wrong guesses
 
 - I expected 1.45 times the speed from the fast path, and measured 1.15. It saves the instructions between the tables, and the probes of the tables remain.
 - I expected the collector's load barriers to dominate an even spread, since each young cycle makes every reference take the slow path once. Six cycles a second on 40,000 events added only 7%.
+- I blamed cache lines that move between the core complexes of an EPYC, and prefetched with stores. Switching every 100 windows on a Zen 4, lane 0 took 491 ns per command of the window beside helpers, 490 alone,
+  and 487 to 502 with the stores. The code is in "Experiment: time the lanes with prefetches that write". On a second machine, whose host withheld a third of a core, the lanes took as long and the executor twice as long.
 - A nice value of 10 for the collector, the feed's writer and the snapshots, set during a run, was followed at once by a p99 of 0.5 to 1 s.
