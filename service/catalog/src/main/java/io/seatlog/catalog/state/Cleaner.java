@@ -37,6 +37,7 @@ final class Cleaner {
     private final int[] hashes = new int[Prefetching.WINDOW_SIZE];
     private long lastWatermarkMs;
     private long nextWindowDeadlineMs;
+    private boolean hasRunBesideWindow;
     private int sweptSlot;
     private int countPartition;
     private int remainingCountPartitions;
@@ -63,12 +64,14 @@ final class Cleaner {
 
     /** Runs beside the lanes of {@code window}. */
     void removeCartsBeside(Window window) {
-        nextWindowDeadlineMs = lastWatermarkMs + MAX_WINDOW_INTERVAL_MS;
+        hasRunBesideWindow = true;
         remover.removeCarts(window.countCommands(), lastWatermarkMs, window::usesCartShard);
     }
 
     void removeRecords(long watermarkMs) {
         long elapsedMs = Math.clamp(watermarkMs - lastWatermarkMs, 0, MAX_SWEEP_MS);
+        nextWindowDeadlineMs = hasRunBesideWindow ? watermarkMs + MAX_WINDOW_INTERVAL_MS : nextWindowDeadlineMs;
+        hasRunBesideWindow = false;
         boolean mayWait = watermarkMs < nextWindowDeadlineMs;
         long extraCount = mayWait
                 ? Math.max(0, MIN_WAITING_CARTS - remover.dueEntries.getSize())

@@ -192,14 +192,14 @@ final class HoldTable {
         loads.addWord(table, treeEnd + 2 * position + Prefetching.LINE_WORDS / 2);
     }
 
-    /** Like {@link #listEntry} for a busy event, whose tree is in the cache. */
+    /** Like {@link #listEntry} for many holds of one event, and loads at once. */
     static long loadEntries(long[] table, int[] cartHashes, int count) {
         int treeEnd = getTreeEnd(table);
         int mask = getCapacity(table) - 1;
         long sum = 0;
         for (int index = 0; index < count && mask > 0; index++) {
             int hash = cartHashes[index];
-            sum += table[treeEnd + 2 * (hash & mask)] + table[treeEnd + 2 * ((hash + 2) & mask)];
+            sum += table[treeEnd / 2 + ((hash & mask) >>> BLOCK_SHIFT)] + table[treeEnd + 2 * (hash & mask)] + table[treeEnd + 2 * ((hash + 2) & mask)];
         }
         return sum;
     }

@@ -10,6 +10,9 @@ import io.seatlog.catalog.CatalogOperation;
 final class Prefetcher {
     private static final int CAPACITY = EventPrefetcher.CAPACITY;
 
+    /** With this many carts, 3% of all IDs have the hash of another. */
+    private static final int MIN_COLLIDING_CARTS = 1 << (CatalogKeys.ID_HASH_BITS - 5);
+
     // One bit per operation.
     private static final int CREATING = CartRequest.createMask(CatalogOperation.HOLD, CatalogOperation.IMPORT_CARTS);
     private static final int SELLING = CartRequest.createMask(
@@ -137,6 +140,8 @@ final class Prefetcher {
     private long loadRoots() {
         long sum = store.heldByOwner.loadBuckets(ownerHashes, cartCount)
                 + store.soldByOwner.loadBuckets(soldOwnerHashes, soldCount)
+                + tables.ownerTimes.loadGroups(ownerHashes, cartCount)
+                + tables.chargeIndexes.loadGroups(ownerHashes, cartCount)
                 + store.cells.loadFreeCells(writer.getFreeSlots(), cartCount - storedCount);
         for (int index = 0; index < coldCount; index++) {
             sum += tables.events.loadSlot(eventIds[index]);
@@ -148,14 +153,32 @@ final class Prefetcher {
         return sum + store.cartsById.loadEntries(cartHashes, cartCount);
     }
 
-    private long loadCells() {
+    /** Lists the probable slots of the stored carts in {@link #cellSlots}, and returns their count. */
+    private int listFirstMatches() {
         for (int index = 0; index < storedCount; index++) {
             int cartIndex = storedCarts[index];
             int slot = CartIndex.getSlot(store.cartsById.findMatch(cartHashes[cartIndex], 0));
             cartSlots[cartIndex] = slot;
             cellSlots[index] = slot;
         }
-        int count = storedCount;
+        return storedCount;
+    }
+
+    /** Like {@link #listFirstMatches}, and also lists the other carts with the same hashes, whose IDs a lookup compares. */
+    private int listAllMatches() {
+        int count = 0;
+        for (int index = 0; index < cartCount; index++) {
+            for (long match = 0;
+                    count < CAPACITY && (match = store.cartsById.findMatch(cartHashes[index], match)) != 0; ) {
+                cartSlots[index] = CartIndex.getSlot(match);
+                cellSlots[count++] = cartSlots[index];
+            }
+        }
+        return count;
+    }
+
+    private long loadCells() {
+        int count = store.getLastSlot() < MIN_COLLIDING_CARTS ? listFirstMatches() : listAllMatches();
         for (int index = 0; index < cartCount; index++) {
             int root = store.heldByOwner.getRoot(ownerHashes[index]);
             cellSlots[count] = root;

@@ -22,6 +22,15 @@ final class SparseOwnerMap<V> {
                 : values.get(owner);
     }
 
+    long loadGroups(int[] ownerHashes, int count) {
+        int[] counts = entryCounts;
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += counts[ownerHashes[index] & (counts.length - 1)];
+        }
+        return sum;
+    }
+
     synchronized void putValue(long owner, V value) {
         if (values.put(owner, value) == null) {
             addEntryCount(owner, 1);

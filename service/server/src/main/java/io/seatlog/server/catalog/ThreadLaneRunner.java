@@ -37,14 +37,14 @@ public final class ThreadLaneRunner implements LaneRunner {
     /** The caller takes this much of the other lanes, in durations of the first, before another helper starts. */
     private static final double CALLER_SHARE = 0.4;
 
-    private static final double SMOOTHING_FACTOR = 1.0 / 16;
+    private static final double RATIO_STEP = 0.02;
 
     /** The helpers that are queued, running or spinning. */
     private final AtomicInteger activeHelperCount = new AtomicInteger();
 
     private volatile @Nullable RunningWindow currentWindow;
 
-    /** The recent duration of all other lanes, divided by that of the first. */
+    /** The recent median duration of all other lanes, divided by that of the first. A mean would count the time of a descheduled helper as work. */
     private double workRatio = 1;
 
     @Override
@@ -63,7 +63,7 @@ public final class ThreadLaneRunner implements LaneRunner {
         currentWindow = null;
         window.throwFailure();
         double ratio = (double) (window.totalNanos.get() - firstNanos) / Math.max(1, firstNanos);
-        workRatio += SMOOTHING_FACTOR * (Math.min(ratio, MAX_COMMAND_LANES) - workRatio);
+        workRatio = Math.min(MAX_COMMAND_LANES, workRatio + Math.copySign(RATIO_STEP, ratio - workRatio));
     }
 
     /** Each helper starts the next, so the caller makes at most one system call. */
