@@ -52,6 +52,25 @@ A scratch program fed the applier 600,000 commands/s in real time on four cores 
 
 So with cores of its own, the executor is far from its limit. It is the wait for a thread that has lost its core that makes the tail, and preparing ahead removes the longest such step.
 
+With 650,000 commands/s beside the same processes, none of these was better in both of two runs: no spinning, spinning for 1 ms in the executor, one helper for all lanes, and no helper for the table.
+
+## A slower host
+
+The second 32-vCPU machine ran the single-threaded benchmark in 1,100 to 1,600 ns, and its host withheld up to 3 cores. Three runs of "Record the catalog's shorter prefetch loops", with and without preparing ahead, executed only 336,000 to 426,000 commands/s.
+The executor ran for 0.71 cores and waited 0.11 for one, while 7 vCPUs idled; it was blocked or throttled for the rest. Refused releases made a third of the execution take the slow path. That was before [admission discounted the executor's stalls](executor-stalls.md).
+
+## At full size
+
+With 250,000 events on five machines of 8 vCPUs, the fast path and the shorter loops executed 593,000 commands/s, and 583,000 with an even spread instead of 474,000; one run each. Their profile showed three more costs:
+
+| Cost | Share of the executor | Change |
+|---|---|---|
+| Among 100 million carts, a tenth of all IDs have the 30-bit hash of another, whose cell no prefetch covered | 3% | From 33 million carts on, all matches are prefetched |
+| The filters of owners and the busy event's tree, which I had taken to stay in the cache | 4% | Prefetched again |
+| Released carts waited for a window only within 50 ms of the previous watermark, and a backlog has one per 51 ms | up to 5% | They wait if a window has run since |
+
+The shares are from the profile; the gains were not measured alone.
+
 ## Wrong guesses
 
 - I expected 1.45 times the speed from the fast path, and measured 1.15. It saves the instructions between the tables, and the probes of the tables remain.

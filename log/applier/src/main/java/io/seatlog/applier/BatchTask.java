@@ -261,7 +261,12 @@ final class BatchTask {
         int position = foundPosition >= 0 ? foundPosition : findSlot(entry);
         IndexSegment segment = lookups.getSegment(entry);
         long address = segment.arena.appendEntry(
-                decoded.idHighs[entry], decoded.idLows[entry], decoded.fingerprints[entry], resultData, resultStart, resultBytes);
+                decoded.idHighs[entry],
+                decoded.idLows[entry],
+                decoded.fingerprints[entry],
+                resultData,
+                resultStart,
+                resultBytes);
         segment.setSlot(position, decoded.requestHashes[entry], address);
     }
 

@@ -1,6 +1,5 @@
 package io.seatlog.applier;
 
-import java.util.function.Supplier;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CheckedParts;
 import io.seatlog.command.FutureRequestId;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +59,8 @@ public final class CommandApplier {
         Supplier<DecodedBatch> createDecoded = () -> new DecodedBatch(stateMachine.createBatchProcessor(), hashSeed);
         preparer = new BatchPreparer(helpers.executor(), createDecoded);
         List<BatchTask> tasks = IntStream.range(0, PendingCommands.BATCH_COUNT)
-                .mapToObj(
-                        index -> new BatchTask(pendingCommands, index, retryWindowMicros, preparer, createDecoded.get()))
+                .mapToObj(index ->
+                        new BatchTask(pendingCommands, index, retryWindowMicros, preparer, createDecoded.get()))
                 .toList();
         firstTask = tasks.getFirst();
         scheduler = new BatchScheduler(tasks, helpers.executor());

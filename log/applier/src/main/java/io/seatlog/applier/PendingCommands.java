@@ -12,8 +12,7 @@ final class PendingCommands {
 
     private static final long PENDING_FLAG = 1L << EntryArena.ADDRESS_BITS;
 
-    private final BatchReader[] readers =
-new BatchReader[BATCH_COUNT];
+    private final BatchReader[] readers = new BatchReader[BATCH_COUNT];
 
     static long createAddress(int batchIndex, int commandIndex) {
         return PENDING_FLAG | ((long) commandIndex * BATCH_COUNT + batchIndex);

@@ -111,7 +111,8 @@ class AnnouncedBatchesTest {
             List<OrderedBatch> batches = new ArrayList<>();
             for (int remaining = random.nextInt(1, 12); remaining > 0; remaining--) {
                 // The small range has retries.
-                Batch batch = createBatch(random.longs(random.nextInt(1, 50), 0, random.nextInt(4) == 0 ? 500 : 1L << 40));
+                Batch batch =
+                        createBatch(random.longs(random.nextInt(1, 50), 0, random.nextInt(4) == 0 ? 500 : 1L << 40));
                 BitSet selection = random.nextInt(8) == 0 ? BitSet.valueOf(new long[] {1}) : null;
                 batches.add(new OrderedBatch(batch, NOW_MICROS, selection));
                 applier.announceBatch(batch, NOW_MICROS + (random.nextInt(8) == 0 ? 1 : 0), true, MAX_BYTES);
@@ -131,7 +132,7 @@ class AnnouncedBatchesTest {
     }
 
     private static Batch createBatch(LongStream ids) {
-        return Request.createBatch(
-                ids.mapToObj(id -> new Request(new UUID(NOW_MILLIS << 16, id), 1, "")).toList());
+        return Request.createBatch(ids.mapToObj(id -> new Request(new UUID(NOW_MILLIS << 16, id), 1, ""))
+                .toList());
     }
 }

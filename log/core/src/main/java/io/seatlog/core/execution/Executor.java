@@ -128,7 +128,10 @@ public final class Executor {
                     Node node = graph.addProposal(proposal);
                     if (proposal.seal() == null && !isRateHigh) {
                         applier.announceBatch(
-                                proposal.batch(), node.timestamp, isBusy, config.heap().maxQueuedBytes() / PREPARED_BYTES_DIVISOR);
+                                proposal.batch(),
+                                node.timestamp,
+                                isBusy,
+                                config.heap().maxQueuedBytes() / PREPARED_BYTES_DIVISOR);
                     }
                     if (proposal.seal() != null) {
                         fence.addSeal(node.id, proposal.seal());

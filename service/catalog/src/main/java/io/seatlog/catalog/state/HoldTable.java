@@ -199,7 +199,9 @@ final class HoldTable {
         long sum = 0;
         for (int index = 0; index < count && mask > 0; index++) {
             int hash = cartHashes[index];
-            sum += table[treeEnd / 2 + ((hash & mask) >>> BLOCK_SHIFT)] + table[treeEnd + 2 * (hash & mask)] + table[treeEnd + 2 * ((hash + 2) & mask)];
+            sum += table[treeEnd / 2 + ((hash & mask) >>> BLOCK_SHIFT)]
+                    + table[treeEnd + 2 * (hash & mask)]
+                    + table[treeEnd + 2 * ((hash + 2) & mask)];
         }
         return sum;
     }
