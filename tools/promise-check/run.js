@@ -196,6 +196,18 @@ const listViolations = (history) => [
   ...(history.catalog ? checkCatalog(history.catalog) : []),
 ];
 
+/**
+ * A string has at most 512 MiB, which the history of all faults nearly reaches, so each property is written by itself.
+ * @param {string} file @param {object} object
+ */
+function writeLargeObject(file, object) {
+  const entries = Object.entries(object).filter(([, value]) => value !== undefined);
+  fs.writeFileSync(file, '{');
+  for (const [index, [key, value]] of entries.entries())
+    fs.appendFileSync(file, `${index === 0 ? '' : ','}"${key}":${JSON.stringify(value)}`);
+  fs.appendFileSync(file, '}');
+}
+
 /** @param {ReturnType<typeof parseOptions>} options */
 async function runCheck(options) {
   const outputDirectory = fs.mkdtempSync(path.join(os.tmpdir(), 'promise-check-'));
@@ -216,7 +228,7 @@ async function runCheck(options) {
   for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(1));
 
   const { history, violations: runViolations } = await recordHistory(cluster, options);
-  fs.writeFileSync(path.join(outputDirectory, 'history.json'), JSON.stringify({ commit, options, ...history }));
+  writeLargeObject(path.join(outputDirectory, 'history.json'), { commit, options, ...history });
   const violations = [...runViolations, ...listViolations(history)];
   fs.writeFileSync(path.join(outputDirectory, 'violations.json'), JSON.stringify(violations, null, 1));
   if (violations.length === 0) {
