@@ -16,6 +16,8 @@ All with `--seed 1 --catalog --readers 2`.
 **Commit 0a779e2a passed** the faults that had violations, and both changes of members, on 12 cores of its own: `backup-during-partition`, `rolling-restart`, `one-way-cuts`,
 `remove-paused-member` and `shrink-and-grow`. It had 91,445 calls, and the slowest answer took 1.9 s.
 
+**Commit d9095845 passed `--faults all`** on 16 shared cores, at a load average of 58 to 197: 30 faults of the voters, 99 of the readers and 376,267 calls. The slowest answer took 2.6 s.
+
 ### A separate checker
 
 An independent tester (a model) recorded 4,303,753 command attempts over HTTPS, in bursts of up to 600, and checked them with its own model of the catalog, which is not in this repository.
