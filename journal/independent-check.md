@@ -10,7 +10,7 @@ That checker uses only the manual, the `.proto` files and the OpenAPI file, and 
 
 - **Two slow disks.** With 300 ms more per fsync on one replica and 1,000 ms on another, the three healthy replicas refused about 60% of the attempts
   until the fault ended. Four commands took 5.3 to 5.7 s: the replica at 300 ms answered `OUTCOME_UNKNOWN`, and the others refused the hedges (run 3).
-- **A reader that had just started** answered some commands after 3.5 to about 7 s instead of within 3 s. All processes were compiling, and the cores were saturated (runs 4 and 7).
+- **A reader that had just started** answered some commands after 3.5 to 8.7 s instead of within 3 s. All processes were compiling, and the cores were saturated (runs 4, 7 and 10).
 
 A replica finds damage in its feed only when it reads that block. It then answers `UNAVAILABLE` once, and copies the block from a peer (run 8).
 
@@ -72,6 +72,9 @@ Only the delays and the packet loss use the product's emulation:
 | 6 | a8909438 | Shared | 0 | control-without-fsync | 11,426 | 80,651 | 4.9 s | 1.1 s | Failed, as intended |
 | 7 | a8909438 | Own | 40,000 | flapping, partition-moving, loss, cut-and-kill, disk-slow-all, reader-power, reader-pause, tokens, capacity, pause-long, wipe-two, replace, partition-long, term-one | 673,069 | 966,283 | 3.4 s | 0.6 s | **80 late answers of a reader** before the first fault. `capacity` was refused for the heap |
 | 8 | a2ea2017 | Shared | 8,000 | kill-all, clock-and-kill, kill-long, wipe-two, reader-power, corrupt-source, power-all, kill-in-catch-up | 269,819 | 664,281 | 8.4 s | 1.2 s | Incomplete: the script gave up on one feed copy with 240 flipped bits while it was being repaired. The rest passed |
+| 9 | e921ee5a | Shared | 8,000 | corrupt-source, reader-minority, disk-error, clock-power-all, cut-inbound, cut-outbound, reader-pause, loss, power-all, pause-two, clock-behind | 225,282 | 834,253 | 13.2 s | 3.1 s | Passed |
+| 10 | e921ee5a | Own | 150,000 | kill-long, power-all, wipe-one, backup, pause-long, kill-in-catch-up | 564,586 | 1,038,813 | 4.6 s | 0.6 s | **276 late answers of a reader,** up to 8.7 s, all but one before the first fault. Incomplete: the time limit ended one consumer, which had a prefix of the feed. The rest passed |
+| 11 | 094f4db9 | Shared | 8,000 | overlap, partition-power-all, capacity-power-all, restore, replace | 264,128 | 756,983 | 13.0 s | 1.8 s | Passed, apart from a partition that the script failed to apply. Holds lasted longer while one of three running replicas had a fast clock, as documented |
 
 ### Errors of the checker
 
@@ -82,6 +85,8 @@ Each first appeared as a violation.
 - Run 4: it counted 52 commands as unanswered whose whole stream was rejected for its token, and expected another code than `CANCELLED` for a revoked token's stream.
 - Run 7: it counted 12 pipelined requests as unanswered whose connection had closed after a 401.
 - Run 8: it allowed 40 retries for a feed, and advanced a backup that the run had not taken.
+- Run 10: it took a consumer that the time limit had killed for a finished one. That consumer was behind because it changed nodes every 4 s, and each replayed the holds first.
+- Run 11: two overlapping partitions left a routing rule behind, so a later one was not applied, and its "minority" acknowledged 91 commands.
 
 ## Not covered
 
