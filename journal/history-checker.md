@@ -75,6 +75,17 @@ Five histories took 2.4 cores at 2,000,000 commands/s, nearly all of it to decod
 The catalog's model takes 3 to 4 µs per command on a virtual machine with slow memory. At full size, its backlog overflowed the checker's heap and then the replicas' buffers, so the check stopped
 at 42 of 56 million commands. The backlog now continues in temporary files. Splitting the model among threads was not built: carts span events and owners, and it would repeat the design that it has to check.
 
+At 600,000 commands/s, `bench` took 4.5 cores: the client library's threads 1.1, the collector 1.1, the model 0.9 and the senders 0.6. Three quarters of its garbage are from the library's threads and the senders, mostly messages of protobuf.
+A loop ran 12 million commands of 250,000 events through the model alone, and the versions alternated:
+
+| Change | Model, µs per command | Process, CPU seconds | Kept |
+|---|---|---|---|
+| Prefetching 64 commands ("Prefetch the state of the checker's model"), on an idle Zen 4 | 2.7, 2.3, 2.6; before 2.7, 2.5, 2.6 | 84, 68, 77; before 75, 71, 72 | No |
+| Dropping a released cart at once if the workload never names it again, on a busy Xeon | 3.1, 2.3; before 3.1, 3.1 | 70, 60; before 82, 87 | Yes |
+
+The collector costs as much as the model, since it copies every cart that outlives a cycle. Raising the soft heap limit from 6 to 14 GiB left the young collections at 0.7 cores.
+A reply used to generate its command again for the counters, which was a fifth of the samples of the library's threads; the ledger now keeps a label. The total stayed within the noise, at 4.3 cores.
+
 ## Wrong guesses
 
 - That formatting a violation costs nothing. The server without deduplication executed retries twice, which gave 100

@@ -67,7 +67,11 @@ Each check was clean and complete, except that the transfers were stopped early.
 | "Record the simulator's sweeps of 0.5.0" | 100,000/s, 55 s | All | p99 221 in the median second | 212 to 266 by second |
 | The same | 600,000/s, 60 s | 598,000 | 230, 1,057 | The slowest 1% waited 791 ms in admission, with executors 65 to 78% busy |
 | The same | `--even`, 60 s | 474,000 | 732, 1,453 | 292,000/s in [the last run](where-the-time-goes.md#faults-and-an-even-spread) of nearly the same code, on other hosts |
+| "Return to the sustained rate after a stall" | 600,000/s, 60 s | 593,000 | 220, 1,025 | Steal of 1.0 and 1.2 cores on two voters |
+| The same | `--even`, 45 s | 583,000 | 486, 1,245 | Lanes 1.1 cores instead of 0.75 |
 | "Record the first run of the whole target" | 600,000/s, 170 s, a kill | 558,000 | 256, 3,592 | With the late generator |
+
+**The p99 follows the steal of the worst voter.** In the fourth row, it was 235 to 253 ms in the two seconds in which no host withheld over 0.35 cores, and 776 to 1,478 ms in the ten in which Sydney's withheld 2.5 to 4.1.
 
 In the last row, Frankfurt was killed and started 10 s later. It had restored its state after 27 s, needed no checkpoint of a peer, and served after 67 s. Without it, the others executed about 400,000/s.
 
@@ -77,3 +81,6 @@ After a cut of 0.5 s, the old code fell to 0 within the 10 s that were observed.
 ## A question for one AMD machine
 
 How much of the executor's time is cache traffic between cores, which the development machine's Xeon does not have, and does prefetching speed up the checker's model on slow memory?
+
+Two idle Zen 4 machines ran `CatalogBenchmark`. Writing more shared cache lines changed a window by at most 8%, so that traffic is not the cause. But the executor took 511 ns per command on the machine with 1 s of steal,
+and 981 ns on the one with 20 s, while the lanes did equal work. [Prefetching in the model](history-checker.md#a-model-that-is-slower-than-the-load) gained nothing.

@@ -28,8 +28,8 @@ import io.seatlog.catalog.SoldCart;
 import io.seatlog.model.ModelCart.Line;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Computes the result that each catalog command must have, with one object per event and cart. Not thread-safe. */
@@ -42,7 +42,7 @@ public final class CatalogModel {
     private final Long2ObjectHashMap<ModelCart> cartsById = new Long2ObjectHashMap<>();
 
     /** In the order of their release. */
-    private final Queue<ModelCart> releasedCarts = new ArrayDeque<>();
+    private final Deque<ModelCart> releasedCarts = new ArrayDeque<>();
 
     // Of the current command.
     private final List<ModelEvent> namedEvents = new ArrayList<>();
@@ -103,10 +103,18 @@ public final class CatalogModel {
     /** Saves memory in a long run, given that no later timestamp is below {@code timeMs}. */
     public void dropReleasedCarts(long timeMs) {
         while (!releasedCarts.isEmpty() && releasedCarts.element().keepUntilMs <= timeMs) {
-            ModelCart cart = releasedCarts.remove();
-            if (cart.earlierCart == null) {
-                cartsById.remove(cart.id, cart);
-            }
+            dropCart(releasedCarts.remove());
+        }
+    }
+
+    /** Saves memory, given that the last command has released a cart which no later command names. */
+    public void dropLastReleasedCart() {
+        dropCart(releasedCarts.removeLast());
+    }
+
+    private void dropCart(ModelCart cart) {
+        if (cart.earlierCart == null) {
+            cartsById.remove(cart.id, cart);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.seatlog.bench.check;
 
 import io.seatlog.bench.workload.PlatformCatalog;
+import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.CartCommand;
 import io.seatlog.catalog.CatalogCommand.EventCommand;
@@ -20,13 +21,15 @@ import org.agrona.collections.Long2LongHashMap;
  * follows the run and not the catalog. Not thread-safe.
  */
 final class PlatformModel {
+    private final PlatformWorkload workload;
     private final PlatformCatalog catalog;
     private final CatalogModel model = new CatalogModel(Long.MAX_VALUE);
     private final BitSet enteredRanks = new BitSet();
     private final Long2LongHashMap submissionMillisByKey = new Long2LongHashMap(0);
 
-    PlatformModel(PlatformCatalog catalog) {
-        this.catalog = catalog;
+    PlatformModel(PlatformWorkload workload) {
+        this.workload = workload;
+        catalog = workload.getCatalog();
     }
 
     CatalogResult executeCommand(CatalogCommand command, long timestampMillis, long startMillis) {
@@ -42,7 +45,12 @@ final class PlatformModel {
                 model.adoptSoldCart(cart);
             }
         }
-        return model.executeCommand(command, timestampMillis, startMillis);
+        CatalogResult result = model.executeCommand(command, timestampMillis, startMillis);
+        // Carts that outlive a collection cost as much CPU time as the model; see journal/history-checker.md.
+        if (result instanceof CatalogResult.Success && workload.isLastOfCart(command)) {
+            model.dropLastReleasedCart();
+        }
+        return result;
     }
 
     private void enterEvent(long eventId) {

@@ -53,8 +53,7 @@ final class SequentialReplay {
         this.findings = findings;
         firstReports = new FirstReports(run.replicaNames().size());
         model = new SeatModel(run.seatCount());
-        platformModel =
-                run.workload() instanceof PlatformWorkload platform ? new PlatformModel(platform.getCatalog()) : null;
+        platformModel = run.workload() instanceof PlatformWorkload platform ? new PlatformModel(platform) : null;
     }
 
     synchronized void setStartUnixMillis(long unixMillis) {

@@ -188,19 +188,31 @@ public final class RegionLoad implements AutoCloseable {
         long idLow = plan.requestIds.encodeLow(originalIndex, unixMillis);
         if (plan.workload instanceof PlatformWorkload platform) {
             CatalogCommand command = platform.createCommand(index, unixMillis);
-            plan.ledger.recordSubmission(index, createLabel(command instanceof CatalogCommand.Hold, command instanceof CatalogCommand.Purchase, !platform.isOnHotEvent(command)));
+            plan.ledger.recordSubmission(
+                    index,
+                    createLabel(
+                            command instanceof CatalogCommand.Hold,
+                            command instanceof CatalogCommand.Purchase,
+                            !platform.isOnHotEvent(command)));
             client.submit(tag, idHigh, idLow, command);
         } else {
             plan.workload.loadRequest(index, request);
             boolean isOriginal = originalIndex == index;
-            plan.ledger.recordSubmission(index, createLabel(isOriginal && request.operation == Operation.HOLD, isOriginal && request.operation == Operation.PURCHASE, false));
+            plan.ledger.recordSubmission(
+                    index,
+                    createLabel(
+                            isOriginal && request.operation == Operation.HOLD,
+                            isOriginal && request.operation == Operation.PURCHASE,
+                            false));
             client.submit(tag, idHigh, idLow, request);
         }
     }
 
     /** The label tells the counters what a reply answers, which saves generating the command again. */
     private static char createLabel(boolean isHold, boolean isPurchase, boolean isOutsideHotEvent) {
-        return (char) ((isHold ? HOLD_LABEL : 0) | (isPurchase ? PURCHASE_LABEL : 0) | (isOutsideHotEvent ? OUTSIDE_HOT_EVENT_LABEL : 0));
+        return (char) ((isHold ? HOLD_LABEL : 0)
+                | (isPurchase ? PURCHASE_LABEL : 0)
+                | (isOutsideHotEvent ? OUTSIDE_HOT_EVENT_LABEL : 0));
     }
 
     private final class ResultRecorder implements ResultHandler {

@@ -36,6 +36,9 @@ final class PlatformCarts {
 
     private static final long FIRST_CART_NUMBER = 1L << 38;
 
+    /** The cart of each period that can get a command between its hold and its end. */
+    private static final int CHANGED_POSITION = 1;
+
     private enum Fate {
         PURCHASED,
         REFUNDED,
@@ -184,13 +187,19 @@ final class PlatformCarts {
         };
     }
 
+    /** Returns true if a cart that {@link #createEnd} releases has no command but that and its hold. */
+    boolean hasOnlyHoldAndRelease(long cartId) {
+        long cartIndex = Math.floorDiv(cartId - catalog.createId(FIRST_CART_NUMBER), regionCount);
+        return Math.floorMod(cartIndex, PERIOD_CARTS) != CHANGED_POSITION;
+    }
+
     /** Returns the refund of a recent purchase, a command on a loaded cart, or one on a cart that is still held. */
     CatalogCommand createOtherCommand(int region, long period) {
         Draw purchased = drawCart(region, period - 2 * distance, 0);
         if (drawFate(purchased, 0) == Fate.REFUNDED) {
             return new Refund(purchased.cartId, purchased.owner, listEvents(purchased), 0);
         }
-        Draw cart = drawCart(region, period - distance / 2, 1);
+        Draw cart = drawCart(region, period - distance / 2, CHANGED_POSITION);
         long bits = Hashes.mixBits(cart.bits + 10);
         if (toFraction(bits) < Math.min(0.5, computeShare(cart.rank, 0.1, cartCount / PERIOD_CARTS))) {
             return createLoadedCartCommand(cart, bits);

@@ -120,6 +120,11 @@ public final class PlatformWorkload implements Workload {
         return change != null ? change : carts.createOtherCommand(region, period);
     }
 
+    /** Returns true if no other command of this workload can name the cart after this one has succeeded. */
+    public boolean isLastOfCart(CatalogCommand command) {
+        return command instanceof CatalogCommand.Release release && carts.hasOnlyHoldAndRelease(release.cartId());
+    }
+
     public boolean isOnHotEvent(CatalogCommand command) {
         return command instanceof CartCommand cartCommand
                 && cartCommand.events().contains(catalog.getEventId(0));

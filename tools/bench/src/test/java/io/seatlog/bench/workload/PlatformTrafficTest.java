@@ -3,9 +3,14 @@ package io.seatlog.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.seatlog.catalog.CatalogCommand.CartCommand;
 import io.seatlog.catalog.CatalogCommand.Hold;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PlatformTrafficTest {
@@ -42,6 +47,25 @@ class PlatformTrafficTest {
         long meanCount = Arrays.stream(countByRank).sum() / EVENT_COUNT;
         assertThat(meanCount).isGreaterThan(500);
         assertThat(Arrays.stream(countByRank)).allMatch(count -> Math.abs(count - meanCount) < meanCount / 5);
+    }
+
+    @Test
+    void aCartWhoseReleaseIsItsLastCommandHasOnlyItsHoldBesides() {
+        var workload = new PlatformWorkload(catalog, 1, RATE, Duration.ZERO, Duration.ofSeconds(4), 3);
+        Multiset<Long> cartIds = HashMultiset.create();
+        List<Long> endedCartIds = new ArrayList<>();
+        for (int region = 0; region < 3; region++) {
+            for (Workload.Arrivals arrivals = workload.openArrivals(region); arrivals.advanceCursor(); ) {
+                if (workload.createCommand(arrivals.getIndex(), 1) instanceof CartCommand command) {
+                    cartIds.add(command.cartId(), command instanceof Hold ? 0 : 1);
+                    if (workload.isLastOfCart(command)) {
+                        endedCartIds.add(command.cartId());
+                    }
+                }
+            }
+        }
+
+        assertThat(endedCartIds).hasSizeGreaterThan(RATE / 2).allMatch(cartId -> cartIds.count(cartId) == 1);
     }
 
     private PlatformWorkload createWorkload(PlatformTraffic traffic) {
