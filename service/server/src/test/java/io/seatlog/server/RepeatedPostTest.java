@@ -46,6 +46,17 @@ class RepeatedPostTest extends FrontEndFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Content-Encoding: gzip", "Content-Type: text/xml"})
+    void repeatedBodyOfAnotherFormatGets415(String header) throws IOException {
+        String request = "POST /v1/commands HTTP/1.1\r\nHost: localhost\r\n%s\r\nContent-Length: 4\r\n\r\n<a/>"
+                .formatted(header);
+        try (var client = new HttpTestClient(frontEnd.getHttpPort())) {
+            assertThat(client.sendRequest(request).status()).isEqualTo(415);
+            assertThat(client.sendRequest(request).status()).as("the repetition").isEqualTo(415);
+        }
+    }
+
     @Test
     void responsesKeepTheOrderOfRequestsThatArriveInAnyPieces() throws Exception {
         var random = new SplittableRandom(1);
