@@ -53,7 +53,9 @@ class RepeatedPostTest extends FrontEndFixture {
                 .formatted(header);
         try (var client = new HttpTestClient(frontEnd.getHttpPort())) {
             assertThat(client.sendRequest(request).status()).isEqualTo(415);
-            assertThat(client.sendRequest(request).status()).as("the repetition").isEqualTo(415);
+            assertThat(client.sendRequest(request).status())
+                    .as("the repetition")
+                    .isEqualTo(415);
         }
     }
 

@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
@@ -14,7 +12,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.seatlog.server.access.Caller;
-import io.seatlog.server.connection.EpochCheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,17 +21,20 @@ import org.jspecify.annotations.Nullable;
 final class KnownPost {
     record DecodedPost(HttpRequest head, byte[] body) {}
 
+    /** Bounds the heap that a connection keeps. */
+    private static final int MAX_HEADER_COUNT = 24;
+
     private static final byte[] METHOD = "POST ".getBytes(ISO_8859_1);
 
     final Caller caller;
     private final HeaderPattern pattern;
 
-    /** Those that the router reads. */
-    private final HttpHeaders routedHeaders;
+    /** Of the first request. Nothing after the decoder reads the values that vary. */
+    private final HttpHeaders headers;
 
-    private KnownPost(HeaderPattern pattern, HttpHeaders routedHeaders, Caller caller) {
+    private KnownPost(HeaderPattern pattern, HttpHeaders headers, Caller caller) {
         this.pattern = pattern;
-        this.routedHeaders = routedHeaders;
+        this.headers = headers;
         this.caller = caller;
     }
 
@@ -46,6 +46,7 @@ final class KnownPost {
     static @Nullable KnownPost parseHead(String text, HttpRequest head, Caller caller) {
         HttpHeaders headers = head.headers();
         if (!text.startsWith("POST ")
+                || headers.size() > MAX_HEADER_COUNT
                 || !HttpUtil.isKeepAlive(head)
                 || headers.getAll(HttpHeaderNames.CONTENT_LENGTH).size() != 1
                 || headers.contains(HttpHeaderNames.TRANSFER_ENCODING)
@@ -53,11 +54,7 @@ final class KnownPost {
             return null;
         }
         HeaderPattern pattern = HeaderPattern.parseHead(text, HeaderPattern.CapturedHeader.CONTENT_LENGTH, 1);
-        String minEpoch = headers.get(EpochCheck.HEADER);
-        HttpHeaders routedHeaders = minEpoch == null
-                ? EmptyHttpHeaders.INSTANCE
-                : new DefaultHttpHeaders().set(EpochCheck.HEADER, minEpoch);
-        return pattern == null ? null : new KnownPost(pattern, routedHeaders, caller);
+        return pattern == null ? null : new KnownPost(pattern, headers, caller);
     }
 
     /** Consumes the request at the start of {@code input}. Returns null if it needs the decoder. */
@@ -79,7 +76,6 @@ final class KnownPost {
             return null;
         }
         input.skipBytes(request.getPosition());
-        return new DecodedPost(
-                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, target, routedHeaders), body);
+        return new DecodedPost(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, target, headers), body);
     }
 }
