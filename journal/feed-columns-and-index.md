@@ -85,11 +85,24 @@ A history costs about 0.5 ms per block that has one of its changes, so a seat wi
 were refused. Only the four 10 s intervals around the power loss of all five replicas had less than 100% executed: 98, 0, 31 and 85%. Three feeds, two of them rebuilt, had the same
 141,571,335 changes, once and in order, and were read at once at 2.7 to 2.8 million per second each. A change took 28.1 bytes. An owner took at most 50 ms, and a history 96 ms.
 
-## Not measured
+## The feed's share of p99 and CPU
 
-The feed's share of p99 was not timed again, for lack of an idle machine; the last figure is 2.6 ms, from pairs that differ by -0.3 to 3.8. `bin/compare-feed` in
-"Experiment: switches for the feed and for reading ahead" alternates five pairs on two warm clusters. One profile of a replica at 400,000 commands/s, on saturated cores,
-had 6.3% of its samples in the feed's threads: 0.07 cores.
+`bin/compare-feed` in "Experiment: switches for the feed and for its sync interval" starts a new cluster for each run of `bench --rate 400000 --warmup 6s --duration 16s`, on an idle 32-core AMD EPYC
+whose five replicas share one disk. The three variants rotated four times; every check was clean, and nothing was refused. In the first round the host withheld about 4 cores.
+
+| | p99, ms | Replicas' cores |
+|---|---|---|
+| No feed | 215.9, 211.6, 211.8, 210.9 | 5.2, 4.5, 4.7, 4.3 |
+| **The feed, synced every 250 ms** | 214.5, 212.5, 212.6, 212.5 | 5.6, 5.0, 4.9, 5.1 |
+| Synced every 50 ms | 213.0, 213.0, 212.6, 212.1 | 5.3, 5.4, 5.2, 5.0 |
+
+So the feed adds 0.8 to 1.6 ms in the undisturbed rounds, most of it in the log's two syncs. It takes 9.2% of the replicas' CPU time, which is 10.2% more than without it; single rounds give 4 to 16%.
+That is more than the 6.3% of its own threads in an earlier profile. Smaller syncs were meant to delay the log's less, and gained nothing.
+
+## A failed feed disk at the start
+
+A log that spans two epochs, or exceeds the heap, is executed before the start, and waited for the own feed because the peers were connected later. After a write failure, the configured peers are now connected at once.
+Their f may be out of date, since the epoch is not known yet. That was accepted: the alternative, a new feed disk, verifies no copy at all. `FailedFeedDiskTest` failed before the change.
 
 ## Wrong guesses
 

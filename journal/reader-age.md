@@ -38,3 +38,17 @@ It is not enough on one machine either. With 8 saturated cores the age rose to 1
 
 `ReadThrottle` now pauses all stale reads for up to 9 of every 10 ms while the follower is busy and its blocks are over 150 ms old. Reads then lose throughput instead of currency.
 `SCHED_IDLE` for the loops was not built: it has the same blind spot, and any other busy process would stop the health checks and forwarded commands.
+
+All rows are `bin/bench-one-reader` with 25,000 events, 600,000 commands/s and pipelined reads, one run each. The recorded feed has no delay. The lag is the reader's own metric, sampled each second.
+
+| Reader | Priority only | Throttle only | Both |
+|---|---|---|---|
+| 8 cores, HTTPS, 2,000 connections: p99 age, ms | 1,048 | 326 | 291 |
+| The same: reads/s | 827,000 | 573,000 | 758,000 |
+| 3 cores, HTTP, 200 connections: p99 age, ms | 110 | 262 | 130 |
+| The same: reads/s | 679,000 | 373,000 | 558,000 |
+
+The priority stays, since it spares most pauses. The first column is from an earlier commit with a larger heap margin for small states, whose collector took 0.2 to 0.7 cores less; so the rates overstate the throttle's cost.
+
+The first throttle measured only the time since a block was sent. Flow control keeps at most 8 MiB in transit, which is 150 to 260 ms, so a reader that was 5.7 s behind released its reads and gained only 0.07 s per second.
+A block now states the source's backlog. After a pause of 4 s on 3 saturated cores, in alternating runs, the reader gained 0.27 and 0.39 s per second without that, and 0.49 and 0.68 with it.
