@@ -71,6 +71,12 @@ With 250,000 events on five machines of 8 vCPUs, the fast path and the shorter l
 
 The shares are from the profile; the gains were not measured alone.
 
+## The first seconds after a step
+
+Even on the faster machine, the first two seconds at the peak had a p99 of 252 to 273 ms. `-Xlog:deoptimization=debug` showed why: the warm-up sent no channel, import, cancellation or repetition, and the first of each
+discarded the compiled decoders or executor, which the compiler then rebuilt at a low priority. The warm-up now takes an event through every operation, and repeats some commands.
+In the three seconds after the step, the catalog's code was deoptimized 2 times instead of 20, in one run each of one replica. Those four cores were saturated, so they did not show the latency.
+
 ## Wrong guesses
 
 - I expected 1.45 times the speed from the fast path, and measured 1.15. It saves the instructions between the tables, and the probes of the tables remain.

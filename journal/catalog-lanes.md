@@ -76,6 +76,8 @@ A run with 250,000 events on the 32 cores did not end within its limit of 330 s.
 
 ## What stands in the way
 
+[The fast path](catalog-fast-path.md) continues from here.
+
 - The target was 0.8 µs in a cluster, and the executor takes 1.3 to 1.45: twice its time alone. I did not separate shared hardware threads, shared caches and the costlier commands of an overload.
 - On 32 cores, the helpers ran for 0.70 cores and waited in the run queue for 0.48. A lane that has started and is descheduled stops the executor, for up to 27 ms.
 - An overload sustains itself. A refused release leaves its hold to expire, which costs more, and keeps the cart for 60 s instead of 10.

@@ -13,10 +13,12 @@ import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.Section;
+import io.seatlog.catalog.SoldCart;
 import io.seatlog.mapping.RequestMapper;
 import io.seatlog.server.submission.RequestIds;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -38,9 +40,15 @@ final class CatalogWarmup implements StreamObserver<CatalogResponseBatch> {
     // Only a long batch on unrelated events executes in several lanes.
     private static final int BATCHES_PER_BURST = 100;
     private static final int BURST_HOLD_COUNT = 200;
+    /** Takes several HTTP/2 frames, and several windows. */
+    private static final int LONG_BURST_HOLD_COUNT = 800;
+
     private static final int BURST_EVENT_COUNT = 8;
     private static final long FIRST_BURST_ID = 1L << 31;
 
+    private static final long FIRST_LIFECYCLE_ID = 1L << 30;
+    private static final String CHANNEL = "warmup";
+    private static final int COMMANDS_PER_REPETITION = 50;
     private static final int CARTS_PER_EVENT = 2_000;
     private static final int OPEN_EVENT_COUNT = 3;
     private static final int OWNER_COUNT = 3_000;
@@ -107,10 +115,33 @@ final class CatalogWarmup implements StreamObserver<CatalogResponseBatch> {
             commands.add(new CatalogCommand.CreateEvent(eventId, EventState.OPEN, 0, 0, ticketLimit, 0, SECTIONS));
             commands.add(new CatalogCommand.CloseEvent(eventId - OPEN_EVENT_COUNT, 0));
             commands.add(new CatalogCommand.ArchiveEvent(eventId - OPEN_EVENT_COUNT - 1, 0));
+            addLifecycle(FIRST_LIFECYCLE_ID + idBase + 3 * (cartCount / CARTS_PER_EVENT), commands);
         }
         long notAfterMs = random.nextBoolean() ? 0 : System.currentTimeMillis() + 2_000;
         commands.add(new CatalogCommand.Hold(
                 idBase + ++cartCount, chooseOwner(), 1L << random.nextInt(4, 14), "", notAfterMs, chooseItems()));
+    }
+
+    /** The first command of a kind during a sale would otherwise deoptimize the decoders and the executor. It uses three IDs. */
+    private static void addLifecycle(long id, List<CatalogCommand> commands) {
+        List<Item> blockedItems = List.of(Item.ofSeats(id, 1, 5, 10), Item.ofCount(id, 2, 20));
+        List<Item> items = List.of(Item.ofCount(id, 1, 2));
+        var lateHold = new CatalogCommand.Hold(id + 2, id, 1_000, items);
+        Collections.addAll(
+                commands,
+                new CatalogCommand.CreateEvent(id, EventState.CLOSED, 0, id, TICKET_LIMIT, 0, SECTIONS),
+                lateHold,
+                new CatalogCommand.Block(id, 0, CHANNEL, blockedItems),
+                new CatalogCommand.ImportCarts(List.of(new SoldCart(id, id, List.of(Item.ofSeats(id, 0, 0, 2))))),
+                new CatalogCommand.OpenEvent(id, 0, 0),
+                new CatalogCommand.Hold(id + 1, id, 1_000, CHANNEL, 0, items),
+                new CatalogCommand.Unblock(id, 0, CHANNEL, blockedItems),
+                new CatalogCommand.ReadEvent(id),
+                new CatalogCommand.CancelEvent(id, 0),
+                new CatalogCommand.Purchase(id + 1, id, List.of(id), 0),
+                lateHold,
+                new CatalogCommand.ArchiveEvent(id, 0),
+                new CatalogCommand.RetireLimitGroup(id));
     }
 
     private void addBurst(List<CatalogCommand> commands) {
@@ -118,7 +149,9 @@ final class CatalogWarmup implements StreamObserver<CatalogResponseBatch> {
         for (int index = 0; burstCartCount == 0 && index < BURST_EVENT_COUNT; index++) {
             commands.add(new CatalogCommand.CreateEvent(firstId + index, SECTIONS));
         }
-        for (int count = 0; count < BURST_HOLD_COUNT; count++) {
+        commands.add(new CatalogCommand.ReadEvent(firstId));
+        int holdCount = random.nextInt(4) == 0 ? LONG_BURST_HOLD_COUNT : BURST_HOLD_COUNT;
+        for (int count = 0; count < holdCount; count++) {
             long id = firstId + ++burstCartCount;
             // Half are on the first event.
             long event = firstId + Math.max(0, random.nextInt(-BURST_EVENT_COUNT, BURST_EVENT_COUNT));
@@ -139,6 +172,11 @@ final class CatalogWarmup implements StreamObserver<CatalogResponseBatch> {
             if (command instanceof CatalogCommand.Hold) {
                 commands.add(new CatalogCommand.Release(cartId, owner, events, 0));
             }
+            return;
+        }
+        if (random.nextInt(COMMANDS_PER_REPETITION) == 0) {
+            // Most repetitions fail, each kind in its own way.
+            commands.add(command);
             return;
         }
         long version = response.getVersion();

@@ -81,7 +81,7 @@ class WarmupTest {
                             .getFirst()
                             .catalog
                             .successfulOperations
-                            .containsAll(EnumSet.range(CatalogOperation.HOLD, CatalogOperation.READ_CART))) {
+                            .containsAll(EnumSet.allOf(CatalogOperation.class))) {
                 cluster.runStep(Duration.ZERO);
                 Thread.sleep(Duration.ofMillis(50));
             }
