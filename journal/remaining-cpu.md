@@ -48,13 +48,17 @@ All kept changes together, on 32 cores of the EPYC, alternating: 5.83, 5.69 and 
 | 32 cores of the EPYC | 5.40, 5.20, 5.19 |
 | The same clusters, with each replica confined to six cores by `taskset` | 4.83, 4.80, 4.47 |
 | 12 cores of the Xeon, whose other cores were busy | 4.5 to 5.4 |
+| The same, for 60 s from idle | 4.58, at a p99 of 215.9 ms |
 | The same in a quieter minute, for 75 s, with one history instead of five | 3.33, at a p99 of 210.8 ms |
 
 A replica is woken 4,800 times a second, and then runs for about 0.2 ms. The flat profile and the gain from `taskset` suggest that it mostly refills caches; the guests have no hardware counters to prove that.
 `cluster` does not confine its replicas, since that would improve the benchmark and not the product. Fewer wake-ups need longer turns, at about 1 ms of p99 for each 5%.
 
-**Allocation** is about 310 bytes per command, or 250 without the feed. The table entry and the batch, which are kept, are 54. OpenSSL would save 42, and pooled messages 38, which leaves 170 in many small objects.
+**Allocation** is 320 bytes per command, or 260 without the feed. The table entry and the batch, which are kept, are 54. OpenSSL would save 42, and pooled messages 38, which leaves 180 in many small objects.
 The collector takes only 4%, so we stopped.
+
+**The highest rate.** At 1,200,000/s the Xeon took 7.6 cores, or 1.27 µs per command and replica, against an estimated floor of 0.7 with the fixed cost. Each further command takes 0.75 µs, so 4,000,000/s would need about 18 cores there,
+beside the generator and the checker. The executor and its helpers have 38%, the transport 21%, the feed 12%, the front end and the collector 9% each. The first limit remains the shared disk: 46 bytes per command and replica are 920 MB/s, twice [what it sustains](throughput.md#the-disk).
 
 **With events and carts** at 150,000/s, a command allocates 1,470 bytes: 33% in the executor, and 28% in the front end's protobuf messages. The collector takes 10%, and the front end's work per command 6%.
 With 500 million seats at 600,000/s, a major collection of 0.9 s ran every 4 s, since only about 1 GB is free below the soft limit. More heap would be the cure, at the cost of the memory target.
