@@ -21,6 +21,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [The interfaces of the catalog](catalog-api.md)
 - [The speed of the catalog's executor](catalog-executor.md)
 - [Executing the catalog in lanes](catalog-lanes.md)
+- [The catalog's fast path and its hand-offs](catalog-fast-path.md)
 - [Keeping the catalog within the heap](catalog-memory.md)
 - [The catalog's state machine](catalog-state.md)
 - [Catching up](catch-up.md)
@@ -120,6 +121,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [How the log writes, rolls over and truncates](wal-sync-latency.md)
 - [Telling a torn tail from damage](wal-torn-tail-detection.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The whole target at once](whole-target.md)
 
 ## Bugs and their fixes
 
