@@ -46,6 +46,8 @@ With 65 s of downtime instead of five minutes, on 12 cores, `long-outage` then h
 
 ## On separate machines
 
+An idle restore took 13.6 to 18.5 s in twelve starts, against 14.7 to 24.5 s in fifteen before. The start and the files add about 5 s, so an idle restart is within the 30 s.
+
 With all of these changes, Frankfurt was killed for 10 s at 600,000 commands/s, once. The RSS was 15.0 to 15.2 GiB before that.
 
 | Seconds after the start | Before | After |
@@ -61,6 +63,7 @@ The other four executed only about 400,000 commands/s for 30 s of that time, whi
 
 - **The executor's headroom.** The backlog is the checkpoint's age, the downtime, the start and the restore: over 40 s of commands. Even after a restore at its limit of 6 s, serving within 30 s would need 2.6 times the load's rate, by arithmetic.
 - **The restore shares its cores** with the live log, the pulls and the compiler. Half of the time for the carts' records is now in prefetches.
+- **The heap grew faster than it was populated** for 4 s of that restore, in which the pool got 1.5 cores instead of 4. The size that is prepared ahead omits the request table and the backlog. Not changed, since only those machines could show the gain.
 - **A peak multiplies the records.** A short-lived cart is written up to three times, and postponed images keep those deltas. Skipping the records that a later image covers would need each table to know the age of each partition.
 - **Applying a peer's deltas to the running state** would need no headroom. But the request table would have to follow, which takes 36 s at the rate of a transfer, and every derived index would need an incremental restore.
 
