@@ -181,6 +181,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Jitter starts relaying on a healthy link](jitter-starts-relaying.md)
 - [Killing one replica during the warm-up stopped all of `cluster`](kill-during-warm-up-stops-cluster.md)
 - [A laggard could hold four copies of its state](laggard-holds-four-states.md)
+- [A quorum with a lagging executor throttles retries](lagging-quorum-throttles-retries.md)
 - [Two laggards doubled each other's backlog](laggards-exchange-backlogs.md)
 - [Late answers when the load exceeds the CPU](late-answers-in-overload.md)
 - [Late heartbeats block a restarted replica](late-heartbeats-block-restart.md)

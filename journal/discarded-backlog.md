@@ -41,7 +41,8 @@ In `slow-laggard`, the replica served 44 s after its link had recovered, against
 Only the source still had those. That peer was the farthest, and one slice per coordinator and round trip closed the gap in 22 s.
 
 Larger slices would save about 9 s, by arithmetic. Instead, a full laggard now discards what its arriving snapshot covers, so that no gap opens while the source's own store has room.
-Then 1,400 seeds with 306 discards passed, and 200 with changes of members, which had none.
+The replica then served after 24 s, and the scenario passed; one run each, on 12 cores.
+Afterwards, 1,400 seeds with 306 discards passed, and 200 with changes of members, which had none.
 
 ## Limits
 

@@ -134,3 +134,20 @@ counts towards the negotiated limit. Moving old buckets to disk would need no li
 prefix has no gap, so the laggard would also have to give up its state, durably. It [now does so](discarded-backlog.md), to free the reserve.
 
 Both mechanisms are therefore still in use, and `OversizedTableTest` and `LaggardReserveTest` pass. A search for methods without a caller found none in the code for checkpoints, transfers and heap budgets.
+
+## A rebuild through a peak, against its baseline
+
+`rebuild` and `rebuild-baseline` ran once each with `--events 100000 --duration 140s`, on an idle machine with 32 cores. Both checks were clean.
+
+| | Rebuilt | Down |
+|---|---|---|
+| Median of each second's p99, ms: 12 to 45 s; 45 to 80 s, with Virginia down or starting; the peak | 313; 460; 682 | 312; 460; 941 |
+| The other regions' p99 of the whole run, ms | 1,143 | 1,425 |
+| Executed per second in the peak; refused | 584,000; 168,033 | 568,000; 1,193,473 |
+| Virginia's restore, and its first `SERVING` after its start | 5.6 s, 18 s | 5.3 s, 16 s |
+
+**The rebuild stays within the 10%.** That it was faster is noise: three or four replicas barely hold the peak, and the baseline's host withheld more. Both scenarios fail their requirement of no refusal.
+`rebuild` also fails the 30 s for Virginia. `bench` counts until a replica is ready for good, and got 71 s; Virginia's log has no later change of state, and that is not traced.
+
+Sao Paulo gained 30 MB/s before the peak, and **5 to 10 MB/s in it**, presumably since the live log takes most of 400 Mbit/s. It received 3.4 GB, and served 182 s after its first start, about 50 s after the load had ended.
+So this shortened run does not show a rebuild that ends under load, and `bench` counted none.

@@ -13,8 +13,8 @@ AMD EPYC with 32 virtual cores. Two runs on 16 cores each shared it at a time. T
 | `recovery-storm-unbatched`, `recovery-storm-acknowledged` | 32 | 2,902, 2,954 | Passed |
 | `many-connections` | 32 | 1,271 | **Failed:** an RSS of 4,732 MiB against 3,072 |
 | `non-reading-client` | 16 | 590 | **Failed:** an RSS of 3,092 MiB, and no disconnected reader. The replica had reset their calls, which the generator did not count |
-| `long-outage` | 16 | 715 | **Failed:** an RSS of 4,251 MiB after the restart |
-| `slow-laggard` | 16 | 693 | **Failed:** served again after 30,669 ms, against 30,000 |
+| `long-outage` | 16 | 715 | **Failed:** an RSS of 4,251 MiB after the restart; [fixed since](restart-at-the-peak.md#the-restore) |
+| `slow-laggard` | 16 | 693 | **Failed:** served again after 30,669 ms, against 30,000; [passed later](discarded-backlog.md#a-store-that-fills-during-a-transfer) |
 | `hot-1000` | 16 | 668 | Passed |
 | `outage-400-mbit`, `outage-200-mbit`, `medium-outage-400-mbit` | 16 | 2,196, 2,799, 5,124, also without a quorum | Passed |
 | `long-outage-400-mbit`, `long-outage-200-mbit` | 16 | 9,505, 9,507, also without a quorum | Passed |

@@ -1,0 +1,24 @@
+# A quorum with a lagging executor throttles retries
+
+**Status: open.** `LaggingQuorumTest` has the case, and its control with five connected replicas.
+
+**Symptom.** One `soak` run of release 0.4.0 had answers of 6.7 s, when a partition left a quorum with a replica that was catching up. Two runs at 400,000 commands/s on 12 cores looked for it, and both checks were clean, with no unknown outcome.
+
+| Faults | Slowest answer |
+|---|---|
+| Those of `soak` from 1,065 to 1,300 s: two partitions, two kills of two replicas, a wipe and a cut. Each laggard had caught up before the next fault | 2.4 s. 0.46% were refused, mostly beside the catch-ups, and the RSS was at most 2,940 MiB |
+| Sydney and Sao Paulo are down for 10 s. Tokyo and Frankfurt are cut off 11 s after that restart | **5.7 s** |
+
+The whole `soak` takes 30 minutes, and did not run. A second partition in the last run had answers of 7.2 s, but no quorum: a wiped replica did not vote yet.
+
+**Cause.** The two laggards voted in time, and Virginia's execution lag stayed at 0.1 s. But their executors reported delays of 1 to 5 s. Beside three current replicas, such a delay counts as a fault; in the only quorum, it counts as overload.
+Virginia's rate limit thus fell from 700,000 to its floor of 384 commands/s, until the backlogs had executed 4 s later. New commands were refused, which is allowed.
+Retries have the same limit, and only a retry can settle a command that was in flight at the replicas that were cut off.
+
+The [earlier guess](full-size-runs.md#the-second-rebuild), that the laggard dropped messages, was a fault too, but not the only one.
+
+| Option | Why it is not built |
+|---|---|
+| Ignore a peer's executor while the own one is current | A fast replica would then overload the four others without any limit |
+| A laggard omits its executor's delay from its heartbeats until it has served once | The likely fix. It catches up more slowly, and stops voting once its store is full. That needs runs on processes |
+| A separate limit for the retries that may have executed | Bounded by what was in flight, but the storms' scenarios depend on the present limit |

@@ -1,0 +1,47 @@
+package io.seatlog.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.core.model.StageDelay;
+import io.seatlog.core.testing.Settings;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The executor of R2 works through a backlog of seconds, which delays none of its votes. */
+class LaggingQuorumTest extends Scenario {
+    private static final int RETRY_COUNT = 500;
+
+    @BeforeEach
+    void startLaggard() {
+        startCluster(new Settings().setAdmissionHeadroom(RETRY_COUNT));
+        var delay = new StageDelay(4 * SECOND, 4 * SECOND).weightAsExecutor();
+        getReplica(R2).runStep(core -> core.setDelays(delay, _ -> 0));
+    }
+
+    @Test
+    void retriesExecuteBesideALaggard() {
+        assertRetriesExecute();
+    }
+
+    @Test
+    @ExpectedToFail("journal/lagging-quorum-throttles-retries.md")
+    void retriesExecuteIfTheOnlyQuorumNeedsTheLaggard() {
+        partitionReplicas(R3, R4);
+
+        assertRetriesExecute();
+    }
+
+    private void assertRetriesExecute() {
+        runFor(2 * SECOND);
+        List<Attempt> retries = IntStream.range(0, RETRY_COUNT)
+                .mapToObj(index -> cluster.submitRequests(R0, List.of(createRequest("x" + index, KEY)), true)
+                        .getFirst())
+                .toList();
+        runFor(2 * SECOND);
+
+        assertThat(retries.stream().filter(Attempt::isAcknowledged).count()).isEqualTo(RETRY_COUNT);
+    }
+}
