@@ -10,9 +10,10 @@ That checker uses only the manual, the `.proto` files and the OpenAPI file, and 
 
 - **Two slow disks.** With 300 ms more per fsync on one replica and 1,000 ms on another, the three healthy replicas refused about 60% of the attempts
   until the fault ended. Four commands took 5.3 to 5.7 s: the replica at 300 ms answered `OUTCOME_UNKNOWN`, and the others refused the hedges (run 3).
-- **A reader that had just started** answered some commands after 3.5 to 8.7 s instead of within 3 s. All processes were compiling, and the cores were saturated (runs 4, 7 and 10).
+  After changes to admission, three repetitions took at most 4.6 s, with fewer refusals, but the median still reached 1.3 s (run 14).
+- **A reader that had just started** answered some commands after 3.5 to 8.7 s instead of within 3 s. All processes were compiling, and the cores were saturated (runs 4, 7, 10 and 14).
 
-A replica finds damage in its feed only when it reads that block. It then answers `UNAVAILABLE` once, and copies the block from a peer (run 8).
+A replica finds damage in its feed only when it reads that block. It then answers `UNAVAILABLE` once, and copies the block from a peer, which takes about 1 s per block (runs 8 and 14).
 
 ## Promises
 
@@ -34,7 +35,7 @@ A replica finds damage in its feed only when it reads that block. It then answer
 | Ownership history | 1,050 queries per run, against the model |
 | Backups | They have every earlier acknowledgment, and a prefix per event. So do a restored cluster, an advanced backup and one merged from two disks. Retries on the restored cluster return the first result |
 | Members, capacity and upgrades keep the data | The checks above, across those changes |
-| Token scopes and revocation | 654 requests: seven scopes and a wrong token, on three interfaces, at a voter and a reader |
+| Token scopes and revocation | 654 or 774 requests: seven scopes and a wrong token, on three interfaces, at a voter and a reader |
 
 ## Method
 
@@ -75,6 +76,9 @@ Only the delays and the packet loss use the product's emulation:
 | 9 | e921ee5a | Shared | 8,000 | corrupt-source, reader-minority, disk-error, clock-power-all, cut-inbound, cut-outbound, reader-pause, loss, power-all, pause-two, clock-behind | 225,282 | 834,253 | 13.2 s | 3.1 s | Passed |
 | 10 | e921ee5a | Own | 150,000 | kill-long, power-all, wipe-one, backup, pause-long, kill-in-catch-up | 564,586 | 1,038,813 | 4.6 s | 0.6 s | **276 late answers of a reader,** up to 8.7 s, all but one before the first fault. Incomplete: the time limit ended one consumer, which had a prefix of the feed. The rest passed |
 | 11 | 094f4db9 | Shared | 8,000 | overlap, partition-power-all, capacity-power-all, restore, replace | 264,128 | 756,983 | 13.0 s | 1.8 s | Passed, apart from a partition that the script failed to apply. Holds lasted longer while one of three running replicas had a fast clock, as documented |
+| 12 | ce29d65a | Shared | 12,000 | capacity-power-all, overlap, kill-long, rollback, corrupt-checkpoint, backup, partition-long, power-all-wipe-two, reader-power, clock-behind, cut-one-way, partition-moving, pause-one, corrupt-source, disk-slow-all, wipe-two, disk-hung, kill-one, disk-error | 509,343 | 1,049,974 | 6.2 s | 1.7 s | Passed |
+| 13 | c2e9e213 | Shared | 12,000 | tokens, restore, upgrade, replace, backup, clock-behind, power-all, cut-star, power-three, clock-start, reader-power | 344,224 | 661,291 | 2.6 s | 0.5 s | Passed |
+| 14 | c2e9e213 | Own | 40,000 | disk-slow, capacity, overlap, partition-all, partition-moving, disk-hung, loss, clock-and-kill, clock-start, power-one, corrupt-source | 761,005 | 1,276,912 | 4.6 s | 0.5 s | **192 late answers of a reader.** Incomplete: the time limit ended the copy of a damaged feed, and its ownership queries. The rest passed |
 
 ### Errors of the checker
 
@@ -87,6 +91,7 @@ Each first appeared as a violation.
 - Run 8: it allowed 40 retries for a feed, and advanced a backup that the run had not taken.
 - Run 10: it took a consumer that the time limit had killed for a finished one. That consumer was behind because it changed nodes every 4 s, and each replayed the holds first.
 - Run 11: two overlapping partitions left a routing rule behind, so a later one was not applied, and its "minority" acknowledged 91 commands.
+- Run 13: it dropped expired holds of general admission before it had compared three reads of a cancelled event.
 
 ## Not covered
 
