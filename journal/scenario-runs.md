@@ -2,6 +2,16 @@
 
 Every run of `bench --scenario` in the last work on 0.5.0, each once. Every history was clean. The requirements are meant for 32 cores.
 
+## 12 cores of their own
+
+| Scenario | Commit | Slowest answer, ms | Result |
+|---|---|---|---|
+| `kill-two`, twice | a8909438, and soon after | 2,524, 2,140 | **Failed:** 863,249 and 837,691 refusals; [traced](admission-after-a-stall.md) |
+| `kill-two`, twice | 8115bc03 | 626, 749 | Passed |
+| `many-connections` | a8909438 | 2,645 | **Failed:** 322,454 refusals on saturated cores, and an RSS of 4,299 MiB. A second run, with a flight recording, also had refusals |
+| `many-connections` | 8115bc03 | 2,772 | **Failed:** 1,058,190 refusals on saturated cores. The RSS was [2,635 MiB](jvm-options.md#the-margin-on-many-connections) |
+| `change-members` with 50,000 events at 100,000/s | 62d17750 | 1,285 | **Failed:** no refusal, but two learners took 84 s to be promoted, so the last two steps came after the load. A kill just after a promotion is thus not tested again |
+
 ## An idle machine, commit a8909438
 
 AMD EPYC with 32 virtual cores. Two runs on 16 cores each shared it at a time. The results of `overload` and `medium-outage-200-mbit` were lost to an error in the script that collected them.
