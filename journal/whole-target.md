@@ -71,7 +71,7 @@ Each check was clean and complete, except that the transfers were stopped early.
 | The same | `--even`, 45 s | 583,000 | 486, 1,245 | Lanes 1.1 cores instead of 0.75 |
 | "Record the first run of the whole target" | 600,000/s, 170 s, a kill | 558,000 | 256, 3,592 | With the late generator |
 
-**The p99 follows the steal of the worst voter.** In the fourth row, it was 235 to 253 ms in the two seconds in which no host withheld over 0.35 cores, and 776 to 1,478 ms in the ten in which Sydney's withheld 2.5 to 4.1.
+**The p99 follows the steal of the worst voter.** In the fourth row, it was 235 to 307 ms in the five seconds in which no host withheld over 0.4 cores, and 776 to 1,478 ms in the ten in which Sydney's withheld 2.5 to 4.1.
 
 In the last row, Frankfurt was killed and started 10 s later. It had restored its state after 27 s, needed no checkpoint of a peer, and served after 67 s. Without it, the others executed about 400,000/s.
 
