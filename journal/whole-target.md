@@ -84,3 +84,8 @@ How much of the executor's time is cache traffic between cores, which the develo
 
 Two idle Zen 4 machines ran `CatalogBenchmark`. Writing more shared cache lines changed a window by at most 8%, so that traffic is not the cause. But the executor took 511 ns per command on the machine with 1 s of steal,
 and 981 ns on the one with 20 s, while the lanes did equal work. [Prefetching in the model](history-checker.md#a-model-that-is-slower-than-the-load) gained nothing.
+
+## Questions for the final code
+
+3. What do the first two questions give after the changes to the executor, admission and the readers? How long do a restart at the peak and a rebuild over 400 Mbit/s take?
+   A second set of five voters and a load machine runs the rebuild at the same time, and a power loss with a catalog that is small enough to put `snapshot-data` on the lossy file system too.
