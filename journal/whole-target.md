@@ -89,3 +89,19 @@ and 981 ns on the one with 20 s, while the lanes did equal work. [Prefetching in
 
 3. What do the first two questions give after the changes to the executor, admission and the readers? How long do a restart at the peak and a rebuild over 400 Mbit/s take?
    A second set of five voters and a load machine runs the rebuild at the same time, and a power loss with a catalog that is small enough to put `snapshot-data` on the lossy file system too.
+
+## On busier hosts
+
+All later machines had a Zen 4, with overlapped loads of 20 to 48 ns instead of 9 to 19, and their hosts withheld up to 4.7 of the 8 cores. The steal moved among the machines by the minute, so replacing one did not help.
+**These runs cannot be compared with those above.** `bench` had `-Xms10g -XX:+AlwaysPreTouch` at the peak. Every check was clean and complete.
+
+| Last commit | Offered, for 60 s | Executed per second | p50, p99, ms | Steal by voter, cores |
+|---|---|---|---|---|
+| "Update the figures of CPU time and packet loss" | 25,000/s | All | 209, 241; the best second 217 | 0.0 to 1.4 |
+| "Send every catalog operation in the warm-up" | 100,000/s | All | 217, 345 | 0.3 to 2.9 |
+| The same | 600,000/s | 512,000 | 626, 1,425 | 0.2 to 1.4, and 2.9 on the load machine |
+
+**No rate held a p99 of 220 ms** on any of these machines. At 25,000/s, Sydney's two syncs took 20 ms for its slowest 1%, against 1.4 ms in Sao Paulo, whose host withheld nothing.
+
+**A power loss with every file on the lossy file system,** on 50,000 events at 600,000/s offered, lost nothing: 14,141,163 commands, five final states and 8,096,341 changes of the feed were as in the model.
+Three voters served 22 s after it. The other two were 20 s behind before it, with over 3.9 cores of steal, and served after 119 and 146 s. One logged a `RejectedExecutionException` of Netty as an error during its warm-up.
