@@ -35,3 +35,6 @@ The catalog's lanes, `BatchScheduler`, the readers' lock-free reads and the chec
   A voter exits instead, so no sale was lost. `RestoreAfterFailedLaneTest` failed with it, and a restore now discards the lanes' state.
 - Two arrays that lock-free reads use were replaced without a fence. That matters only on processors that reorder stores, and was fixed without a test.
 - `FirstReports` hides no violation that I could construct on paper: it skips a report only if its bytes equal those of one that was verified in full, and its commands are the next ones in the model.
+
+Every later change of product code was read as it was added. One changed an answer: the shortcut for repeated POSTs dropped two headers, so that a body of another format got 400 instead of 415.
+`RepeatedPostTest` failed with it, and it is fixed. `CatalogLanesTest` passed 40 seeds on ce29d65a, with the fast path.
