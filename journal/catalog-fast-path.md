@@ -77,10 +77,34 @@ Even on the faster machine, the first two seconds at the peak had a p99 of 252 t
 discarded the compiled decoders or executor, which the compiler then rebuilt at a low priority. The warm-up now takes an event through every operation, and repeats some commands.
 In the three seconds after the step, the catalog's code was deoptimized 2 times instead of 20, in one run each of one replica. Those four cores were saturated, so they did not show the latency.
 
+## The scenarios
+
+A third machine with 32 vCPUs ran "Update the figures of CPU time and packet loss", which has all of the above, once per row. Both checks were clean. **Both scenarios miss their targets.**
+
+| Run | Executed per second | Refused | Latency, ms | Target |
+|---|---|---|---|---|
+| `platform` before these changes, first 16 s | 490,000 | | Each second's p99: 377 to 3,002 | |
+| `platform` | 588,000 | 1.9% | p50 220, p99 850; the first 5 s 237; the best second 220 | p99 220, no refusal |
+| `platform-kill-one` | 580,000 | 3.3% | Slowest answer: 562 at the kill, and 1,783 after the restart | 500 |
+
+The seconds in which 500 events opened and the stadium was cancelled had a p99 of about 460 and 360 ms, like their neighbours, so their own cost is not shown.
+
+## What stands in the way
+
+- **The shared disk.** In the slowest 1% of `platform`, the two syncs took 93 and 132 ms, against 29 and 39 ms in the executor's queue and execution; admission then added 602 ms. Five logs, five feeds, the checkpoints and,
+  from about 33 s, the checker's backlog write to one [throttled disk](throughput.md#the-disk). The last 9 s were the worst. The disk's throughput was not recorded.
+- **No slack below 220 ms.** A typical command spent 196 ms in the quorum, 6 in syncs, 4 on dependencies and 6 in the executor. The bench's sending threads also waited 0.5 to 0.7 cores for a vCPU.
+- **The executor takes 1.2 µs per command there,** against an aim of 0.7. On a Zen 4 of its own the same code takes 0.51, and 0.08 for captures. Lane 0 has 61% of the commands and 0.49 µs, of which 0.19 is prefetching.
+  The rest of the gap goes with busy sibling threads and withheld cores; these machines have no counters to separate the two.
+- **A restart shares the survivors' cores.** The new process took 3.7 to 7 cores to compile, restore and catch up, and the survivors' executors then waited 0.2 cores for a vCPU. The kill alone blocks execution for about 300 ms.
+- **The collector** took 0.22 to 0.31 cores per replica, and 0.10 in the first table above. "Limit the heap's allocation margin to half of the live data" lies between the two; I did not isolate it.
+- **With an even spread,** a fifth of the executor's samples follow the five levels of references from an event to its seats. One array per event would remove three. Not built.
+
 ## Wrong guesses
 
 - I expected 1.45 times the speed from the fast path, and measured 1.15. It saves the instructions between the tables, and the probes of the tables remain.
 - I expected the collector's load barriers to dominate an even spread, since each young cycle makes every reference take the slow path once. Six cycles a second on 40,000 events added only 7%.
 - I blamed cache lines that move between the core complexes of an EPYC, and prefetched with stores. Switching every 100 windows on a Zen 4, lane 0 took 491 ns per command of the window beside helpers, 490 alone,
   and 487 to 502 with the stores. The code is in "Experiment: time the lanes with prefetches that write". On a second machine, whose host withheld a third of a core, the lanes took as long and the executor twice as long.
-- A nice value of 10 for the collector, the feed's writer and the snapshots, set during a run, was followed at once by a p99 of 0.5 to 1 s.
+- A nice value of 10 for the collector, the feed's writer and the snapshots, set during a run, was followed at once by a p99 of 0.5 to 1 s. The checker began to write its backlog to the disk at the same time, so that shows nothing.
+- Using the helpers from 32% instead of 70% of the executor's time, switched every 4 s at 330,000 commands/s on three replicas, gave a median p99 of 244 instead of 250 ms, on 12 noisy cores. That is too little evidence to change it.
