@@ -92,6 +92,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Read replicas](read-replicas.md)
 - [The speed of a reader](reader-throughput.md)
 - [The age of a reader's answers](reader-age.md)
+- [The targets of the feed and the readers](feed-and-reader-targets.md)
 - [How a reader knows that its state is the cluster's](reader-verification.md)
 - [A restart under load, and the first failure](readiness.md)
 - [Who recovers while voters are catching up](recoverer-choice.md)
