@@ -1,6 +1,6 @@
 # A quorum with a lagging executor throttles retries
 
-**Status: open.** `LaggingQuorumTest` has the case, and its control with five connected replicas.
+**Status: fixed.** `LaggingQuorumTest` has the case, and its control with five connected replicas.
 
 **Symptom.** One `soak` run of release 0.4.0 had answers of 6.7 s, when a partition left a quorum with a replica that was catching up. Two runs at 400,000 commands/s on 12 cores looked for it, and both checks were clean, with no unknown outcome.
 
@@ -17,8 +17,11 @@ Retries have the same limit, and only a retry can settle a command that was in f
 
 The [earlier guess](full-size-runs.md#the-second-rebuild), that the laggard dropped messages, was a fault too, but not the only one.
 
-| Option | Why it is not built |
+| Option | Verdict |
 |---|---|
 | Ignore a peer's executor while the own one is current | A fast replica would then overload the four others without any limit |
-| A laggard omits its executor's delay from its heartbeats until it has served once | The likely fix. It catches up more slowly, and stops voting once its store is full. That needs runs on processes |
-| A separate limit for the retries that may have executed | Bounded by what was in flight, but the storms' scenarios depend on the present limit |
+| A laggard omits its executor's delay from its heartbeats until it has served once | Not built. It catches up more slowly, and stops voting once its store is full. That needs runs on processes |
+| A separate limit for the retries that may have executed | Not built in general, since the storms' scenarios depend on the present limit |
+| **The same, only while a peer's executor is over 1 s behind and nothing else is late** | Chosen. Those retries then get the full headroom, and are bounded by what was in flight. Requests that are merely old are refused meanwhile, so that an overload cannot use the exemption |
+
+**Result.** One run of the second row's faults on 12 cores had a slowest answer of 1.5 s, and a clean check. New commands were still refused while the laggards executed their backlog: 1.7 million in 8 s.

@@ -26,6 +26,11 @@ public record StageDelay(long totalMicros, long queueingMicros, long weightedMic
         return totalMicros - queueingMicros;
     }
 
+    /** Whether an executor has the longest delay, also by weight. */
+    public boolean isAtExecutor() {
+        return weightedMicros <= queueingMicros / EXECUTOR_DIVISOR;
+    }
+
     /** Returns this delay with each part limited to {@code micros}. */
     public StageDelay limitTo(long micros) {
         return new StageDelay(

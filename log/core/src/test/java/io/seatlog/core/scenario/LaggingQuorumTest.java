@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The executor of R2 works through a backlog of seconds, which delays none of its votes. */
 class LaggingQuorumTest extends Scenario {
@@ -27,21 +26,32 @@ class LaggingQuorumTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail("journal/lagging-quorum-throttles-retries.md")
     void retriesExecuteIfTheOnlyQuorumNeedsTheLaggard() {
         partitionReplicas(R3, R4);
 
         assertRetriesExecute();
     }
 
+    @Test
+    void newCommandsAreRefusedIfTheOnlyQuorumNeedsTheLaggard() {
+        partitionReplicas(R3, R4);
+        runFor(2 * SECOND);
+
+        assertThat(countAcknowledged(/* isRetry= */ false)).isLessThan(RETRY_COUNT / 10);
+    }
+
     private void assertRetriesExecute() {
         runFor(2 * SECOND);
-        List<Attempt> retries = IntStream.range(0, RETRY_COUNT)
-                .mapToObj(index -> cluster.submitRequests(R0, List.of(createRequest("x" + index, KEY)), true)
+
+        assertThat(countAcknowledged(/* isRetry= */ true)).isEqualTo(RETRY_COUNT);
+    }
+
+    private long countAcknowledged(boolean isRetry) {
+        List<Attempt> attempts = IntStream.range(0, RETRY_COUNT)
+                .mapToObj(index -> cluster.submitRequests(R0, List.of(createRequest("x" + index, KEY)), isRetry)
                         .getFirst())
                 .toList();
         runFor(2 * SECOND);
-
-        assertThat(retries.stream().filter(Attempt::isAcknowledged).count()).isEqualTo(RETRY_COUNT);
+        return attempts.stream().filter(Attempt::isAcknowledged).count();
     }
 }

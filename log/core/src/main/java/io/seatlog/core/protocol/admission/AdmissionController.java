@@ -183,9 +183,7 @@ public final class AdmissionController {
         submissions.setDeadlineMicros(deadlineMicros);
         submissions.setMaxProposedCommands(tableLimit.computeMaxProposedCommands());
         readiness.updateState();
-        // Slow syncs and a storm's recovery need the time that a longer queue at the executors would take from the 5 s.
-        boolean hasSlack = load.getSyncDelayMicros() == 0 && !storms.isRecovering();
-        limit.recordDelay(hasSlack ? load.getWeightedMicros() : load.getQueueingMicros(), elapsedMicros, isShedding);
+        limit.recordDelay(hasSlack() ? load.getWeightedMicros() : load.getQueueingMicros(), elapsedMicros, isShedding);
         window.updateLimit(now, elapsedMicros, readiness.getExecutionLagMicros(), deadlineMicros);
         instances.updateCount(clock.getClusterMicros() - readiness.getExecutionLagMicros());
         storms.runChecks();
@@ -226,6 +224,19 @@ public final class AdmissionController {
         submissions.refuseQueued(Outcome.NO_QUORUM);
     }
 
+    /** Slow syncs and a storm's recovery need the time that a longer queue at the executors would take from the 5 s. */
+    private boolean hasSlack() {
+        return load.getSyncDelayMicros() == 0 && !storms.isRecovering();
+    }
+
+    /**
+     * Whether {@code queue} takes only commands that may have executed, at the full headroom. No refusal can settle them, and
+     * there are only as many as were in flight. See journal/lagging-quorum-throttles-retries.md.
+     */
+    private boolean isExempt(PacedQueue queue) {
+        return queue.equals(retries) && hasSlack() && load.isAheadOfLaggard();
+    }
+
     private void updateSustainedRate(long now) {
         double averageRate = newCommands.getAverageRate();
         if (now - limitedAt >= Timeouts.MAX_QUEUE_DELAY) {
@@ -242,7 +253,7 @@ public final class AdmissionController {
                 ? Math.max(queue.getAverageRate(), (double) load.getMeanRate())
                 : getRecentRate(queue);
         queue.addTokens(
-                limit.computeRate(recentRate),
+                isExempt(queue) ? limit.getMaxHeadroom() : limit.computeRate(recentRate),
                 elapsedMicros,
                 load.hasSaturatedLinks() ? SATURATED_BURST_MICROS : Timeouts.TARGET_QUEUE_DELAY);
     }
@@ -258,7 +269,9 @@ public final class AdmissionController {
         if (mayHaveExecuted) {
             return readiness.canAdmitUnresolved() ? computeCredits(retries, Timeouts.MAX_RETRY_DELAY) : 0;
         }
-        return readiness.getState() == State.SERVING ? computeCredits(retries, getSheddingQueueMicros()) : 0;
+        return readiness.getState() == State.SERVING && !isExempt(retries)
+                ? computeCredits(retries, getSheddingQueueMicros())
+                : 0;
     }
 
     /** The queue must cover the wait for the verification of the clock, or that wait would limit the rate. */
@@ -270,7 +283,8 @@ public final class AdmissionController {
     }
 
     private long computeCredits(PacedQueue queue, long queueMicros) {
-        long capacity = (long) Math.ceil(limit.computeNominalRate(getRecentRate(queue)) * queueMicros / SECOND);
+        double rate = isExempt(queue) ? limit.getMaxHeadroom() : limit.computeNominalRate(getRecentRate(queue));
+        long capacity = (long) Math.ceil(rate * queueMicros / SECOND);
         return Math.max(0, capacity - queue.getCommandCount());
     }
 

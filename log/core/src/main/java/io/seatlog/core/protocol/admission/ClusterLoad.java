@@ -33,6 +33,7 @@ public final class ClusterLoad {
     private long quorumDelayMicros;
     private long queueingMicros;
     private long weightedMicros;
+    private boolean isAheadOfLaggard;
     private long syncDelayMicros;
     private long syncDelayUpdatedAt;
     private long linksSaturatedUntil;
@@ -82,6 +83,11 @@ public final class ClusterLoad {
     /** Like {@link #getQueueingMicros}, for {@link StageDelay#weightedMicros}. */
     long getWeightedMicros() {
         return weightedMicros;
+    }
+
+    /** Whether the only long delay is at the executor of a peer that votes in time, but is too far behind to serve. */
+    boolean isAheadOfLaggard() {
+        return isAheadOfLaggard;
     }
 
     /** Returns the commands per second that all replicas together have recently proposed. */
@@ -148,6 +154,10 @@ public final class ClusterLoad {
         }
         queueingMicros = Math.min(longest.queueingMicros(), queueingMicros + elapsedMicros);
         weightedMicros = Math.min(longest.weightedMicros(), weightedMicros + elapsedMicros);
+        isAheadOfLaggard = longest.queueingMicros() > Timeouts.MAX_QUEUE_DELAY
+                && longest.isAtExecutor()
+                && ownDelay.weightedMicros() < Timeouts.TARGET_QUEUE_DELAY
+                && !hasSaturatedLinks();
     }
 
     private void updateSyncDelay(long quorumLatencyMicros, long ownWaitMicros, long elapsedMicros) {

@@ -42,6 +42,10 @@ final class RateLimit {
         headroom = maxHeadroom;
     }
 
+    double getMaxHeadroom() {
+        return maxHeadroom;
+    }
+
     /** Returns the limit at the target delay. */
     double computeNominalRate(double recentRate) {
         return recentRate + headroom;
