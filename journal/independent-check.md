@@ -79,6 +79,7 @@ Only the delays and the packet loss use the product's emulation:
 | 12 | ce29d65a | Shared | 12,000 | capacity-power-all, overlap, kill-long, rollback, corrupt-checkpoint, backup, partition-long, power-all-wipe-two, reader-power, clock-behind, cut-one-way, partition-moving, pause-one, corrupt-source, disk-slow-all, wipe-two, disk-hung, kill-one, disk-error | 509,343 | 1,049,974 | 6.2 s | 1.7 s | Passed |
 | 13 | c2e9e213 | Shared | 12,000 | tokens, restore, upgrade, replace, backup, clock-behind, power-all, cut-star, power-three, clock-start, reader-power | 344,224 | 661,291 | 2.6 s | 0.5 s | Passed |
 | 14 | c2e9e213 | Own | 40,000 | disk-slow, capacity, overlap, partition-all, partition-moving, disk-hung, loss, clock-and-kill, clock-start, power-one, corrupt-source | 761,005 | 1,276,912 | 4.6 s | 0.5 s | **192 late answers of a reader.** Incomplete: the time limit ended the copy of a damaged feed, and its ownership queries. The rest passed |
+| 15 | e2080ac2 | Shared | 20,000 | kill-long, overlap, partition-power-all, pause-long, reader-cut, pause-one, clock-all, kill-in-catch-up, power-all, cut-star, wipe-two, pause-two, power-all-wipe-two, cut-one-way | 496,308 | 1,141,558 | 6.4 s | 1.1 s | Passed |
 
 ### Errors of the checker
 
@@ -92,6 +93,7 @@ Each first appeared as a violation.
 - Run 10: it took a consumer that the time limit had killed for a finished one. That consumer was behind because it changed nodes every 4 s, and each replayed the holds first.
 - Run 11: two overlapping partitions left a routing rule behind, so a later one was not applied, and its "minority" acknowledged 91 commands.
 - Run 13: it dropped expired holds of general admission before it had compared three reads of a cancelled event.
+- Run 15: one client's gRPC channel to one replica got no response for 4 minutes, also across that replica's restarts. The client now replaces a channel that stays connecting.
 
 ## Not covered
 
