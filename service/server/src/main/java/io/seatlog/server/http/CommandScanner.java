@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * other text, and reports every error. See journal/commands-over-http.md.
  */
 final class CommandScanner {
+    static final List<String> COMMAND_FIELDS = List.of("requestId", "operation", "seats", "owner", "ttlMs");
+
     private static final List<Operation> OPERATIONS =
             List.of(Operation.HOLD, Operation.RELEASE, Operation.PURCHASE, Operation.EXTEND, Operation.REFUND);
 
@@ -37,14 +39,14 @@ final class CommandScanner {
         int fieldMask = 0;
         do {
             String name = scanString();
-            int fieldIndex = name == null ? -1 : JsonCodec.COMMAND_FIELDS.indexOf(name);
+            int fieldIndex = name == null ? -1 : COMMAND_FIELDS.indexOf(name);
             if (fieldIndex < 0 || (fieldMask >> fieldIndex & 1) != 0 || !skipToken(':') || !scanValue(name)) {
                 return null;
             }
             fieldMask |= 1 << fieldIndex;
         } while (skipToken(','));
-        fieldMask |= 1 << JsonCodec.COMMAND_FIELDS.indexOf("ttlMs");
-        boolean isComplete = Integer.bitCount(fieldMask) == JsonCodec.COMMAND_FIELDS.size() && skipToken('}');
+        fieldMask |= 1 << COMMAND_FIELDS.indexOf("ttlMs");
+        boolean isComplete = Integer.bitCount(fieldMask) == COMMAND_FIELDS.size() && skipToken('}');
         skipWhitespace();
         return isComplete && position == json.length ? command.build() : null;
     }

@@ -27,7 +27,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Converts between JSON and the API's messages. Unlike protobuf's JSON mapping, it has 64-bit values as numbers. */
 public final class JsonCodec {
-    static final List<String> COMMAND_FIELDS = List.of("requestId", "operation", "seats", "owner", "ttlMs");
     private static final Pattern REPEATED_FIELD = Pattern.compile("Duplicate property \"(.*?)\"");
     private static final int CONTEXT_BYTES = 24;
     // The default buffer pool is one queue, on which the event loops would contend.
@@ -48,8 +47,8 @@ public final class JsonCodec {
     static Command parseAnyCommand(byte[] body) throws InvalidInputException {
         JsonNode root = parseObject(body);
         for (Map.Entry<String, JsonNode> field : root.properties()) {
-            if (!COMMAND_FIELDS.contains(field.getKey())) {
-                throw createUnknownFieldError("body", field, COMMAND_FIELDS);
+            if (!CommandScanner.COMMAND_FIELDS.contains(field.getKey())) {
+                throw createUnknownFieldError("body", field, CommandScanner.COMMAND_FIELDS);
             }
         }
         var command = Command.newBuilder()
