@@ -419,8 +419,11 @@ final class BenchRun {
                 listener.onSecond(measurement.recordSecond(
                         checker.countCheckedCommands(), checker.countViolations(), faultInjector.takeAppliedFaults()));
             }
-            measurement.finishMeasurement(describeDisturbance(clock, plan, nonReader));
+            measurement.finishMeasurement(describeDisturbance(clock, plan));
             if (nonReader != null) {
+                // Counting releases the commands that the replica has not read, which must not add to the measured
+                // memory.
+                measurement.setDisconnectedReaderCount(nonReader.countDisconnections());
                 nonReader.close();
             }
             listener.onPhase("Checking the final state and the replies");
@@ -448,8 +451,7 @@ final class BenchRun {
         }
     }
 
-    private Disturbance describeDisturbance(
-            RunClock clock, RegionLoad.Plan plan, @Nullable NonReadingClient nonReader) {
+    private Disturbance describeDisturbance(RunClock clock, RegionLoad.Plan plan) {
         long startUnixMillis = clock.startUnixMillis() + plan.warmupMicros() / 1_000;
         long overloadMillis = options.load() instanceof LoadSource.Generated load
                         && load.recoveryDuration().isPositive()
@@ -458,8 +460,7 @@ final class BenchRun {
         return new Disturbance(
                 startUnixMillis,
                 faultInjector.getFirstKillUnixMillis(),
-                Math.max(faultInjector.getLastFaultUnixMillis(), startUnixMillis + overloadMillis),
-                nonReader == null ? 0 : nonReader.countDisconnections());
+                Math.max(faultInjector.getLastFaultUnixMillis(), startUnixMillis + overloadMillis));
     }
 
     /** Throws the exception of a task that has failed. */

@@ -6,7 +6,5 @@ package io.seatlog.bench.report;
  * @param startUnixMillis the end of the warm-up
  * @param firstKillUnixMillis 0 if no replica was killed
  * @param endUnixMillis the last row of the fault schedule or the end of an overload; the start if there is neither
- * @param disconnectedReaderCount connections of the non-reading client that the replica closed
  */
-public record Disturbance(
-        long startUnixMillis, long firstKillUnixMillis, long endUnixMillis, int disconnectedReaderCount) {}
+public record Disturbance(long startUnixMillis, long firstKillUnixMillis, long endUnixMillis) {}

@@ -37,7 +37,8 @@ public final class Measurement implements AutoCloseable {
     private final Map<String, BenchReport.Replica> replicas = new LinkedHashMap<>();
     private final Map<String, PhaseReport> phases = new LinkedHashMap<>();
     private final Duration initialCpuTime = readCpuTime();
-    private Disturbance disturbance = new Disturbance(0, 0, 0, 0);
+    private Disturbance disturbance = new Disturbance(0, 0, 0);
+    private int disconnectedReaderCount;
     private Duration cpuTime = Duration.ZERO;
     private long previousRefusedCount;
     private long previousUnknownCount;
@@ -102,6 +103,10 @@ public final class Measurement implements AutoCloseable {
         phases.compute(BenchReport.ALL_REPLICAS, (_, _) -> PhaseReport.summarizeTimes(responses));
     }
 
+    public void setDisconnectedReaderCount(int count) {
+        disconnectedReaderCount = count;
+    }
+
     public BenchReport createReport(
             String workloadName,
             long seed,
@@ -148,7 +153,7 @@ public final class Measurement implements AutoCloseable {
                 findLargestValue(Counter.SLOWEST_REFUSAL_MICROS) / 1e3,
                 (disturbance.endUnixMillis() - disturbance.startUnixMillis()) / 1e3,
                 loads.stream().mapToInt(RegionLoad::getOpenConnectionCount).sum(),
-                disturbance.disconnectedReaderCount(),
+                disconnectedReaderCount,
                 LatencySummary.summarizeMicros(submitDelays),
                 countByStatus(),
                 wholeRun.regions(),
