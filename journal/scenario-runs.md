@@ -2,6 +2,17 @@
 
 Every run of `bench --scenario` in the last work on 0.5.0, each once. Every history was clean. The requirements are meant for 32 cores.
 
+## An idle machine, commit d1d7c0f8
+
+AMD EPYC with 32 virtual cores, of which the host stole up to a tenth.
+
+| Scenario | Cores | Slowest answer, ms | Result |
+|---|---|---|---|
+| `overload`, `many-connections` | 32 | 3,118, 1,120 | Passed |
+| `rolling-upgrade`, `change-members` | 16 | 1,305, 974 | Passed |
+| `medium-outage-200-mbit` | 16 | 4,983, also without a quorum | Passed |
+| `non-reading-client` | 16 | 975 | **Failed:** a peak RSS of 3,439 MiB, after 2,999 near the end of the load. To count the reset calls, the generator had read all results, which released the blocked commands. It now counts after the measurement |
+
 ## 12 cores of their own
 
 | Scenario | Commit | Slowest answer, ms | Result |
