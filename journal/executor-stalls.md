@@ -44,6 +44,21 @@ Over 15 more seeds with a pause, a kill or stutter, the executed share rose from
 With the weight in every state, two tests missed the 5 s: a sudden overload with syncs of 300 ms took 6.9 s, and a recovery storm with too little CPU 6.7 s.
 Both already use most of that time, so the real delay counts while a quorum's syncs are slow or a storm is being recovered.
 
+**A collapse of all executors leaves a larger backlog.** `ShortStallTest` slowed them 20-fold for the steps that began within one second, and required 98% of the commands from the fourth second on.
+Admission now stops about 200 ms later, so those steps ended later, and the test failed. Every remedy that passed it lost the gain:
+
+| The real delay also counts | Executed after the collapse, at four phases of its start | Near the capacity: refused; p99 in ms |
+|---|---|---|
+| Always, as before | 100, 100, 100, 91% | 10%; 1,436 |
+| **Never** | 65, 65, 16, 60% | None; 483 |
+| That of a quorum, less 30 ms | 82, 83, 66, 61% | None; 483 |
+| The own one | 100, 100, 100, 95% | 2.5%; 1,611 |
+| The own one, less 100 ms | 89, 84, 79, 68% | None; 582 |
+| The own one, for the gain but not the headroom | 100, 100, 100, 90% | 7.8%; 1,375 |
+
+For its first 200 ms, a collapse looks like a stall. Stalls are frequent on virtual machines, so the larger backlog is accepted.
+That test is about the return of the rate, but the length of its stall depended on the backlog and on the phase. It now stalls the executors for exactly the 3 s that it had assumed.
+
 ## Wrong guess
 
 I expected the headroom's quick return to cause the overshoot. Slowing it lowered the executed share.

@@ -43,6 +43,10 @@ final class SimulatedThread<T> implements StageQueue<T> {
         }
     }
 
+    Stage.Kind getKind() {
+        return stage.getKind();
+    }
+
     void setStalled(boolean newIsStalled) {
         isStalled = newIsStalled;
         if (!isStalled && postponedWork != null) {

@@ -7,6 +7,7 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.replica.pipeline.Stage;
 import io.seatlog.simulator.Bottleneck.Resource;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,6 @@ class ShortStallTest {
         });
     }
 
-    /** The steps that begin at the low capacity end about 3 s after its start. */
     @Test
     void earlierRateIsAdmittedSoonAfterAStallOfAllExecutors() {
         LoadedCluster.runScript(script -> {
@@ -50,14 +50,21 @@ class ShortStallTest {
             script.runLoad(ALL, 3_000, 10, 6 * SECOND);
             long startMicros = script.scheduler.getTime();
 
-            setExecutorCapacity(script, 300);
-            script.scheduler.schedule(SECOND, () -> setExecutorCapacity(script, 6_000));
+            setExecutorsStalled(script, true);
+            script.scheduler.schedule(3 * SECOND, () -> setExecutorsStalled(script, false));
             script.runLoad(ALL, 3_000, 10, 7 * SECOND);
             script.scheduler.advanceTime(3 * SECOND);
 
             assertThat(script.computeExecutedRatio(startMicros + 4 * SECOND, FOREVER, 2 * SECOND))
                     .isGreaterThan(0.98);
         });
+    }
+
+    private static void setExecutorsStalled(LoadedCluster script, boolean isStalled) {
+        script.cluster.hosts.stream()
+                .flatMap(host -> requireNonNull(host.getProcess()).listThreads().stream())
+                .filter(thread -> thread.getKind() == Stage.Kind.EXECUTOR)
+                .forEach(thread -> thread.setStalled(isStalled));
     }
 
     private static void setExecutorCapacity(LoadedCluster script, int commandsPerSecond) {

@@ -67,7 +67,7 @@ class SweepTest {
 
     @Test
     void firstSeedsPassAndReachTheCommonBranches() {
-        Sweep sweep = Sweep.runSeeds(1, 60, PlantedBug.NONE, 2, 5);
+        Sweep sweep = Sweep.runSeeds(1, 120, PlantedBug.NONE, 4, 5);
 
         assertThat(sweep.getFailures()).map(Simulation.Result::describeOutcome).isEmpty();
         assertThat(COMMON_EVENTS)
