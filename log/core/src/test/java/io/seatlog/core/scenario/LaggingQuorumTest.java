@@ -40,6 +40,18 @@ class LaggingQuorumTest extends Scenario {
         assertThat(countAcknowledged(/* isRetry= */ false)).isLessThan(RETRY_COUNT / 10);
     }
 
+    /** Only a stream can mark a retry, so that of an HTTP client is just an old request. */
+    @Test
+    void unmarkedRetryExecutesIfTheOnlyQuorumNeedsTheLaggard() {
+        var request = createRequest("x", KEY);
+        partitionReplicas(R3, R4);
+        runFor(2 * SECOND);
+        Attempt retry = submitRequest(R0, request);
+        runFor(2 * SECOND);
+
+        assertThat(retry.isAcknowledged()).as("the outcome %s", retry.outcome).isTrue();
+    }
+
     private void assertRetriesExecute() {
         runFor(2 * SECOND);
 
