@@ -22,6 +22,8 @@ The [earlier guess](full-size-runs.md#the-second-rebuild), that the laggard drop
 | Ignore a peer's executor while the own one is current | A fast replica would then overload the four others without any limit |
 | A laggard omits its executor's delay from its heartbeats until it has served once | Not built. It catches up more slowly, and stops voting once its store is full. That needs runs on processes |
 | A separate limit for the retries that may have executed | Not built in general, since the storms' scenarios depend on the present limit |
-| **The same, only while a peer's executor is over 1 s behind and nothing else is late** | Chosen. Those retries then get the full headroom, and are bounded by what was in flight. Requests that are merely old are refused meanwhile, so that an overload cannot use the exemption |
+| **The same, only while a peer's executor is over 1 s behind and nothing else is late** | Chosen. Those retries then get the full headroom, and are bounded by what was in flight. Requests whose IDs are later than its start are refused meanwhile, so that an overload cannot use the exemption |
 
-**Result.** One run of the second row's faults on 12 cores had a slowest answer of 1.5 s, and a clean check. New commands were still refused while the laggards executed their backlog: 1.7 million in 8 s.
+A review found that the first version refused every unmarked retry, which all clients but the Java streams send. An ID from before the exemption now counts as unresolved.
+
+**Result.** One run of the second row's faults on 12 cores, with the first version, had a slowest answer of 1.5 s, and a clean check. New commands were still refused while the laggards executed their backlog: 1.7 million in 8 s.

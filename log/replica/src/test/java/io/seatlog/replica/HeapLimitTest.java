@@ -111,7 +111,7 @@ class HeapLimitTest {
                         1,
                         new CommandCounter(),
                         failingListener))
-                .hasMessageContaining("the change feed has not been written for 10 s");
+                .hasMessageContaining("neither this change feed nor enough peers have stored its changes within 10 s");
 
         var reportedCount = new AtomicInteger();
         var listener = new ExecutionListener() {

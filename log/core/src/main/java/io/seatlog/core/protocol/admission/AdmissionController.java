@@ -50,6 +50,11 @@ public final class AdmissionController {
     /** When a command last waited, or would have been refused. */
     private long limitedAt;
 
+    /** The cluster time at which the last exemption began, and the monotonic time until which another one continues it. */
+    private long exemptSinceMillis;
+
+    private long exemptionContinuesUntil;
+
     private long updatedAt;
     private boolean isShedding;
 
@@ -125,6 +130,9 @@ public final class AdmissionController {
         if (getState() != State.OVERLOADED) {
             return Long.MAX_VALUE;
         }
+        if (isExempt(retries) && getRetryCredits(true) > 0) {
+            return exemptSinceMillis;
+        }
         return getRetryCredits(false) > 0 ? getRetryCutoffMillis() : 0;
     }
 
@@ -144,7 +152,9 @@ public final class AdmissionController {
             submitGroup(new Group(Kind.MAY_HAVE_EXECUTED, commands, listener), receivedMicros);
         } else {
             // Not every caller marks its retries, but an old request ID shows one too.
-            splitter.splitSubmission(commands, listener, readiness.getReserveCutoffMillis(), getRetryCutoffMillis())
+            long unresolvedCutoffMillis = Math.max(
+                    readiness.getReserveCutoffMillis(), isExempt(retries) ? exemptSinceMillis : Long.MIN_VALUE);
+            splitter.splitSubmission(commands, listener, unresolvedCutoffMillis, getRetryCutoffMillis())
                     .forEach(group -> submitGroup(group, receivedMicros));
         }
     }
@@ -190,6 +200,7 @@ public final class AdmissionController {
         if (storms.isRecovering()) {
             limit.restoreHeadroom();
         }
+        updateExemption(now);
 
         retries.expireEntries(now - Timeouts.MAX_RETRY_DELAY, this::refuseEntry);
         // A wait for the clock alone must not prolong the shedding that causes it.
@@ -235,6 +246,14 @@ public final class AdmissionController {
      */
     private boolean isExempt(PacedQueue queue) {
         return queue.equals(retries) && hasSlack() && load.isAheadOfLaggard();
+    }
+
+    /** A short interruption keeps the start, or each would exempt all the requests that were refused meanwhile. */
+    private void updateExemption(long now) {
+        if (isExempt(retries)) {
+            exemptSinceMillis = now < exemptionContinuesUntil ? exemptSinceMillis : clock.getClusterMicros() / 1000;
+            exemptionContinuesUntil = now + Timeouts.REQUEST_DEADLINE;
+        }
     }
 
     private void updateSustainedRate(long now) {
