@@ -50,6 +50,7 @@ final class BatchScheduler {
                 }
                 for (; startedCount < Math.min(batches.size(), reportedCount + tasks.size()); startedCount++) {
                     getTask(startedCount).startBatch(startedCount, batches.get(startedCount), table, observer);
+                    skipStep(getTask(startedCount));
                 }
                 task = claimCallerStep();
                 needsHelper = reserveHelper();
@@ -164,6 +165,14 @@ final class BatchScheduler {
             task.isClaimed = false;
             isTableInUse &= !task.nextStep.usesTable();
             completedCounts[task.nextStep.ordinal()]++;
+            task.nextStep = task.nextStep.getNext();
+            skipStep(task);
+        }
+    }
+
+    /** No step that can be skipped is ordered, so it need not be counted. */
+    private static void skipStep(BatchTask task) {
+        if (task.canSkipStep()) {
             task.nextStep = task.nextStep.getNext();
         }
     }

@@ -1,11 +1,8 @@
 package io.seatlog.applier;
 
-import io.seatlog.command.BatchProcessor;
-import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.FutureRequestId;
-import io.seatlog.command.NewCommands;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import java.util.Arrays;
@@ -56,43 +53,60 @@ final class BatchTask {
 
     private final PendingCommands pendingCommands;
     private final int taskIndex;
-    private final BatchReader commands;
     private final long retryWindowMicros;
     private final LookupBatch lookups = new LookupBatch();
-    private final BatchProcessor processor;
-    private final NewCommands newCommands;
+    private final BatchPreparer preparer;
+    private final DecodedBatch ownDecoded;
+
+    /** {@link #ownDecoded}, or one that the {@link #preparer} has prepared. */
+    private DecodedBatch decoded;
+
     private @Nullable Input input;
     private long timestampMicros;
     private int entryCount;
-
-    /** Becomes part of the {@link #results}, unlike the following arrays. */
-    private int[] commandIndexes = {};
-
-    private long[] idHighs = {};
-    private long[] idLows = {};
-    private long[] requestHashes = {};
-    private long[] fingerprints = {};
     private byte[] outcomes = {};
     private int[] newIndexes = {};
     private @Nullable Results results;
     private long resultSum;
 
-    BatchTask(PendingCommands pendingCommands, int taskIndex, long retryWindowMicros, BatchProcessor processor) {
+    BatchTask(
+            PendingCommands pendingCommands,
+            int taskIndex,
+            long retryWindowMicros,
+            BatchPreparer preparer,
+            DecodedBatch ownDecoded) {
         this.pendingCommands = pendingCommands;
         this.taskIndex = taskIndex;
         this.retryWindowMicros = retryWindowMicros;
-        this.processor = processor;
-        commands = pendingCommands.getReader(taskIndex);
-        newCommands = new NewCommands(commands);
+        this.preparer = preparer;
+        this.ownDecoded = ownDecoded;
+        decoded = ownDecoded;
     }
 
+    /** Only for the applier's caller. */
     void startBatch(int batchIndex, OrderedBatch batch, DeduplicationTable table, BatchObserver observer) {
         input = new Input(batchIndex, batch, table, observer);
+        timestampMicros = batch.timestampMicros();
+        entryCount = batch.countCommands();
+        decoded = Objects.requireNonNullElse(preparer.takePrepared(batch), ownDecoded);
+        pendingCommands.setReader(taskIndex, decoded.commands);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean wasPreparedAhead() {
+        return decoded != ownDecoded;
+    }
+
+    /** Whether {@link #nextStep} has nothing to do. */
+    boolean canSkipStep() {
+        return wasPreparedAhead() && (nextStep == Step.DECODE || (nextStep == Step.PREPARE && hasOnlyNewCommands()));
     }
 
     void runAllSteps() {
         do {
-            runStep();
+            if (!canSkipStep()) {
+                runStep();
+            }
             nextStep = nextStep.getNext();
         } while (nextStep != Step.DECODE);
     }
@@ -101,62 +115,47 @@ final class BatchTask {
     void runStep() {
         Input current = Objects.requireNonNull(input);
         switch (nextStep) {
-            case DECODE -> decodeBatch(current.batch, current.table);
+            case DECODE -> decoded.decodeBatch(current.batch);
             case RESERVE -> reserveRequestIds(current.table);
-            case PREPARE -> processor.prepareCommands(newCommands);
-            case EXECUTE -> processor.executeCommands(newCommands);
+            case PREPARE -> decoded.processor.prepareCommands(decoded.newCommands);
+            case EXECUTE -> decoded.processor.executeCommands(decoded.newCommands);
             case ENCODE -> encodeResults();
             case STORE -> {
                 storeResults();
-                current.observer.onStored(current.batchIndex, Objects.requireNonNull(results), requestHashes);
+                current.observer.onStored(current.batchIndex, Objects.requireNonNull(results), decoded.requestHashes);
             }
             case REPORT -> {
                 current.observer.onApplied(current.batchIndex, Objects.requireNonNull(results), resultSum);
                 // The table may be replaced, and the heap need not hold both.
                 input = null;
                 results = null;
+                if (wasPreparedAhead()) {
+                    preparer.addSpare(decoded);
+                    decoded = ownDecoded;
+                }
             }
-        }
-    }
-
-    private void decodeBatch(OrderedBatch batch, DeduplicationTable table) {
-        // The executing thread would otherwise decode the keys.
-        commands.load(batch.batch()).getAllKeys();
-        timestampMicros = batch.timestampMicros();
-        entryCount = batch.countCommands();
-        commandIndexes = batch.listCommandIndexes();
-        if (outcomes.length < entryCount) {
-            idHighs = new long[2 * entryCount];
-            idLows = new long[2 * entryCount];
-            requestHashes = new long[2 * entryCount];
-            fingerprints = new long[2 * entryCount];
-            outcomes = new byte[2 * entryCount];
-            newIndexes = new int[2 * entryCount];
-        }
-        for (int entry = 0; entry < entryCount; entry++) {
-            int commandIndex = commandIndexes[entry];
-            idHighs[entry] = commands.getRequestIdHigh(commandIndex);
-            idLows[entry] = commands.getRequestIdLow(commandIndex);
-            requestHashes[entry] = table.hashRequestId(idHighs[entry], idLows[entry]);
-            fingerprints[entry] = Hashes.computeStoredFingerprint(commands, commandIndex);
         }
     }
 
     /** Decides which commands are new. */
     private void reserveRequestIds(DeduplicationTable table) {
         table.verifyFields();
+        if (outcomes.length < entryCount) {
+            outcomes = new byte[2 * entryCount];
+            newIndexes = new int[2 * entryCount];
+        }
         prefetchIndexSlots(table);
         int newCount = 0;
         for (int entry = 0; entry < entryCount; entry++) {
-            long address = PendingCommands.createAddress(taskIndex, commandIndexes[entry]);
+            long address = PendingCommands.createAddress(taskIndex, decoded.commandIndexes[entry]);
             if (outcomes[entry] != EXECUTED || !lookups.insertIfHashIsNew(entry, address)) {
                 outcomes[entry] = reserveRequestId(entry, address);
             }
             if (outcomes[entry] == EXECUTED) {
-                newIndexes[newCount++] = commandIndexes[entry];
+                newIndexes[newCount++] = decoded.commandIndexes[entry];
             }
         }
-        newCommands.selectCommands(newIndexes, newCount, timestampMicros);
+        decoded.newCommands.selectCommands(newIndexes, newCount, timestampMicros);
     }
 
     /**
@@ -168,7 +167,7 @@ final class BatchTask {
         EntryIndex index = null;
         byte outcome = EXECUTED;
         for (int entry = 0; entry < entryCount; entry++) {
-            long idHigh = idHighs[entry];
+            long idHigh = decoded.idHighs[entry];
             if (Command.decodeRequestMillis(idHigh) != previousMillis) {
                 previousMillis = Command.decodeRequestMillis(idHigh);
                 outcome = judgeRequestTime(idHigh, table);
@@ -177,7 +176,7 @@ final class BatchTask {
                 index = isEmpty ? null : table.getOrCreateBucket(idHigh).getOrCreateIndex(idHigh);
             }
             outcomes[entry] = outcome;
-            lookups.addLookup(index, requestHashes[entry]);
+            lookups.addLookup(index, decoded.requestHashes[entry]);
         }
         lookups.prefetchSlots();
     }
@@ -202,32 +201,32 @@ final class BatchTask {
             return DUPLICATE;
         }
         if (outcomes[entry] == EXECUTED) {
-            segment.writeSlot(position, requestHashes[entry], pendingAddress);
+            segment.writeSlot(position, decoded.requestHashes[entry], pendingAddress);
         }
         return outcomes[entry];
     }
 
     private int findSlot(int entry) {
-        return lookups.findPosition(entry, idHighs[entry], idLows[entry], pendingCommands);
+        return lookups.findPosition(entry, decoded.idHighs[entry], decoded.idLows[entry], pendingCommands);
     }
 
     private boolean hasOnlyNewCommands() {
-        return newCommands.getCount() == entryCount;
+        return decoded.newCommands.getCount() == entryCount;
     }
 
     private void encodeResults() {
-        processor.encodeResults(newCommands);
+        decoded.processor.encodeResults(decoded.newCommands);
         if (hasOnlyNewCommands()) {
             finishResults(
                     SharedArrays.getExecutedOutcomes(entryCount),
-                    Arrays.copyOf(newCommands.getResultOffsets(), entryCount + 1),
-                    newCommands.getResultWriter());
+                    Arrays.copyOf(decoded.newCommands.getResultOffsets(), entryCount + 1),
+                    decoded.newCommands.getResultWriter());
         }
     }
 
     private void storeResults() {
-        int[] resultOffsets = newCommands.getResultOffsets();
-        byte[] resultData = newCommands.getResultWriter().getArray();
+        int[] resultOffsets = decoded.newCommands.getResultOffsets();
+        byte[] resultData = decoded.newCommands.getResultWriter().getArray();
         int newPosition = 0;
         for (int entry = 0; entry < entryCount; entry++) {
             if (outcomes[entry] == EXECUTED) {
@@ -242,13 +241,13 @@ final class BatchTask {
     }
 
     private void finishResults(byte[] finalOutcomes, int[] offsets, ByteWriter data) {
-        results = new Results(entryCount, commandIndexes, finalOutcomes, offsets, data.toByteArray());
+        results = new Results(entryCount, decoded.commandIndexes, finalOutcomes, offsets, data.toByteArray());
         data.writeLong(0); // The hash reads whole words.
         long sum = 0;
         for (int entry = 0; entry < entryCount; entry++) {
             sum += Hashes.hashResult(
-                    idHighs[entry],
-                    idLows[entry],
+                    decoded.idHighs[entry],
+                    decoded.idLows[entry],
                     outcomes[entry],
                     data.getArray(),
                     offsets[entry],
@@ -262,13 +261,13 @@ final class BatchTask {
         int position = foundPosition >= 0 ? foundPosition : findSlot(entry);
         IndexSegment segment = lookups.getSegment(entry);
         long address = segment.arena.appendEntry(
-                idHighs[entry], idLows[entry], fingerprints[entry], resultData, resultStart, resultBytes);
-        segment.setSlot(position, requestHashes[entry], address);
+                decoded.idHighs[entry], decoded.idLows[entry], decoded.fingerprints[entry], resultData, resultStart, resultBytes);
+        segment.setSlot(position, decoded.requestHashes[entry], address);
     }
 
     /** Every first attempt is in this batch or an earlier one, so its result is in the table. */
     private void insertOtherResults(int[] resultOffsets) {
-        ByteWriter newResults = newCommands.getResultWriter();
+        ByteWriter newResults = decoded.newCommands.getResultWriter();
         var allResults = new ByteWriter(newResults.getLength() + Long.BYTES);
         int[] offsets = new int[entryCount + 1];
         int newPosition = 0;
@@ -277,13 +276,13 @@ final class BatchTask {
                 int position = findSlot(entry);
                 IndexSegment segment = lookups.getSegment(entry);
                 long address = segment.getAddress(position);
-                if (segment.arena.matchesCommand(address, commands, commandIndexes[entry])) {
+                if (segment.arena.matchesCommand(address, decoded.commands, decoded.commandIndexes[entry])) {
                     segment.arena.copyResult(address, allResults);
                 } else {
                     outcomes[entry] = CONFLICT;
                 }
             } else if (outcomes[entry] == IN_FUTURE) {
-                long requestMillis = Command.decodeRequestMillis(idHighs[entry]);
+                long requestMillis = Command.decodeRequestMillis(decoded.idHighs[entry]);
                 new FutureRequestId(requestMillis, timestampMicros / 1000).encodeResult(allResults);
             } else if (outcomes[entry] == EXECUTED) {
                 int start = resultOffsets[newPosition++];

@@ -1,5 +1,6 @@
 package io.seatlog.applier;
 
+import java.util.function.Supplier;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CheckedParts;
 import io.seatlog.command.FutureRequestId;
@@ -32,6 +33,7 @@ public final class CommandApplier {
     private final long retryWindowMicros;
     private final long hashSeed;
     private final Helpers helpers;
+    private final BatchPreparer preparer;
     private final BatchTask firstTask;
     private final BatchScheduler scheduler;
     private final ResultFinder finder;
@@ -54,14 +56,33 @@ public final class CommandApplier {
         this.hashSeed = hashSeed;
         this.helpers = helpers;
         var pendingCommands = new PendingCommands();
+        Supplier<DecodedBatch> createDecoded = () -> new DecodedBatch(stateMachine.createBatchProcessor(), hashSeed);
+        preparer = new BatchPreparer(helpers.executor(), createDecoded);
         List<BatchTask> tasks = IntStream.range(0, PendingCommands.BATCH_COUNT)
-                .mapToObj(index ->
-                        new BatchTask(pendingCommands, index, retryWindowMicros, stateMachine.createBatchProcessor()))
+                .mapToObj(
+                        index -> new BatchTask(pendingCommands, index, retryWindowMicros, preparer, createDecoded.get()))
                 .toList();
         firstTask = tasks.getFirst();
         scheduler = new BatchScheduler(tasks, helpers.executor());
         finder = new ResultFinder(pendingCommands, retryWindowMicros);
         table = createEmptyTable();
+    }
+
+    /**
+     * Announces a batch that will probably be applied with this timestamp, so that a helper can prepare it. Affects no outcome.
+     *
+     * @param isBusy see {@link #applyBatches}
+     * @param maxBytes about the most memory that all prepared batches may take
+     */
+    public void announceBatch(Batch batch, long timestampMicros, boolean isBusy, long maxBytes) {
+        if (helpers.isWorthPreparing(batch, isBusy)) {
+            preparer.addBatch(batch, timestampMicros, maxBytes);
+        }
+    }
+
+    /** Forgets all announced batches. */
+    public void discardAnnouncedBatches() {
+        preparer.discardBatches(Long.MAX_VALUE);
     }
 
     /**
@@ -105,6 +126,7 @@ public final class CommandApplier {
 
     /** Drops the results that no command can need, given that all later timestamps exceed {@code watermarkMicros}. */
     public void expireResults(long watermarkMicros) {
+        preparer.discardBatches(watermarkMicros);
         if (watermarkMicros > retryWindowMicros) {
             table.expireBuckets(watermarkMicros - retryWindowMicros);
         }

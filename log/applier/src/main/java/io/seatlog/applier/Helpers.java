@@ -1,5 +1,6 @@
 package io.seatlog.applier;
 
+import io.seatlog.command.Batch;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -7,7 +8,7 @@ import java.util.concurrent.Executor;
  * The threads that decode, deduplicate and encode a backlog while a {@link CommandApplier}'s caller executes it. They affect
  * no outcome.
  *
- * @param executor gets at most {@link #MAX_COUNT} tasks at a time
+ * @param executor gets at most {@link #MAX_COUNT} tasks at a time, and one that prepares later batches
  * @param handoffCommands how many commands take as long as handing a batch to another thread
  */
 public record Helpers(Executor executor, int handoffCommands) {
@@ -23,6 +24,10 @@ public record Helpers(Executor executor, int handoffCommands) {
     private static final int IDLE_COST_FACTOR = 60;
 
     private static final int BUSY_COST_FACTOR = 4;
+
+    boolean isWorthPreparing(Batch batch, boolean isBusy) {
+        return batch.commandCount() >= (long) handoffCommands * (isBusy ? 1 : IDLE_COST_FACTOR);
+    }
 
     boolean isWorthHandoff(List<OrderedBatch> batches, boolean isBusy) {
         long commandCount = 0;

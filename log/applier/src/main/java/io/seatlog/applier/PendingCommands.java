@@ -1,7 +1,6 @@
 package io.seatlog.applier;
 
 import io.seatlog.command.BatchReader;
-import java.util.stream.Stream;
 
 /**
  * The decoded batches in the pipeline. Until a command has a result, and so an entry, its index slot holds a pending
@@ -14,7 +13,7 @@ final class PendingCommands {
     private static final long PENDING_FLAG = 1L << EntryArena.ADDRESS_BITS;
 
     private final BatchReader[] readers =
-            Stream.generate(BatchReader::new).limit(BATCH_COUNT).toArray(BatchReader[]::new);
+new BatchReader[BATCH_COUNT];
 
     static long createAddress(int batchIndex, int commandIndex) {
         return PENDING_FLAG | ((long) commandIndex * BATCH_COUNT + batchIndex);
@@ -24,8 +23,8 @@ final class PendingCommands {
         return (address & PENDING_FLAG) != 0;
     }
 
-    BatchReader getReader(int batchIndex) {
-        return readers[batchIndex];
+    void setReader(int batchIndex, BatchReader reader) {
+        readers[batchIndex] = reader;
     }
 
     boolean hasRequestId(long address, long idHigh, long idLow) {

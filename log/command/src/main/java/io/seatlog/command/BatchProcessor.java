@@ -5,7 +5,7 @@ package io.seatlog.command;
  * other processors execute other batches. Each step sees all that the previous one has written.
  */
 public interface BatchProcessor {
-    /** Decodes and validates. Must not use the state, nor anything else that another processor modifies. */
+    /** Decodes and validates. Must not use the state, nor anything else that another processor modifies. It can be called long before the execution, and again with other commands instead. */
     default void prepareCommands(NewCommands commands) {}
 
     /** Has the effect of {@link StateMachine#execute} on each command in turn, on the same thread. */

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes decided instances on the state machine. Deterministic, and owned by one thread. */
 public final class Executor {
-    /** At a higher rate this thread is the bottleneck, so it neither executes early nor joins retries. */
+    /** At a higher rate this thread is the bottleneck, so it neither executes early, nor joins retries, nor has batches prepared ahead. */
     private static final long MAX_EARLY_COMMANDS_PER_SECOND = 1_200_000;
 
     private static final long EXPIRY_INTERVAL_MICROS = 50_000;
@@ -43,6 +43,7 @@ public final class Executor {
     private static final long MAX_UNMEASURED_RESULT_BYTES = 1 << 20;
 
     private static final long MAX_CAPTURE_CREDIT_BYTES = 16 << 20;
+    private static final int PREPARED_BYTES_DIVISOR = 4;
 
     private final StateMachine stateMachine;
     private final CommandApplier applier;
@@ -125,6 +126,10 @@ public final class Executor {
             case ExecutorInput.Proposed(Proposal proposal) -> {
                 if (proposal.id().timestamp() > watermark) {
                     Node node = graph.addProposal(proposal);
+                    if (proposal.seal() == null && !isRateHigh && !Boolean.getBoolean("x.late")) {
+                        applier.announceBatch(
+                                proposal.batch(), node.timestamp, isBusy, config.heap().maxQueuedBytes() / PREPARED_BYTES_DIVISOR);
+                    }
                     if (proposal.seal() != null) {
                         fence.addSeal(node.id, proposal.seal());
                     } else if (isOwn(node.id)) {
@@ -463,6 +468,7 @@ public final class Executor {
 
     private void resetGraph(@Nullable Seal closingSeal) {
         earlyCandidates.clear();
+        applier.discardAnnouncedBatches();
         fence = new Fence(config.getReplicaCount(), watermark, closingSeal);
         graph = new DependencyGraph(config.getReplicaCount(), watermark);
         filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
