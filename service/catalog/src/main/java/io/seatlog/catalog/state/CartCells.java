@@ -259,6 +259,14 @@ final class CartCells {
         return sum;
     }
 
+    void touchFreeCells(FreeSlots freeSlots, int cartCount) {
+        long zero = X.zero;
+        for (int depth = 0; depth < Math.min(cartCount, freeSlots.cells.getSize()); depth++) {
+            int slot = (int) freeSlots.cells.peekValue(depth);
+            cells.getPage(slot)[cells.getOffset(slot)] = zero;
+        }
+    }
+
     void releaseUnusedPages() {
         cells.releaseUnusedPages();
         extensions.releaseUnusedPages();

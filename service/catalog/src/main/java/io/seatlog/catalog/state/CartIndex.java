@@ -197,6 +197,21 @@ final class CartIndex {
         return sum;
     }
 
+    void touchHeaders(int[] hashes, int count) {
+        long zero = X.zero;
+        for (int index = 0; index < count; index++) {
+            segments[getSegmentIndex(hashes[index])][0] += zero;
+        }
+    }
+
+    void touchEntries(int[] hashes, int count) {
+        long zero = X.zero;
+        for (int index = 0; index < count; index++) {
+            long[] segment = segments[getSegmentIndex(hashes[index])];
+            segment[1 + Segments.computeHome(hashes[index], segment.length - 1)] += zero;
+        }
+    }
+
     void clearEntries() {
         Arrays.fill(segments, emptySegment);
         allocatedBytes.reset();

@@ -139,14 +139,28 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         if (!hasCleanupLane) {
             tables.markPendingSlots();
         }
-        tables.laneRunner.runLanes(works.size() + (hasCleanupLane ? 1 : 0), index -> {
+        long t0 = System.nanoTime();
+        java.util.function.IntConsumer task = index -> {
             if (index < works.size()) {
                 lanes.get(index).executeWork(works.get(index));
             } else {
+                long t1 = System.nanoTime();
                 tables.markPendingSlots();
                 cleaner.removeCartsBeside(window);
+                X.L[4][17] += System.nanoTime() - t1;
             }
-        });
+        };
+        if (X.v == 3) {
+            IntStream.range(0, works.size() + (hasCleanupLane ? 1 : 0)).forEach(task);
+        } else if (X.v == 4 && hasCleanupLane) {
+            tables.laneRunner.runLanes(works.size(), task);
+            task.accept(works.size());
+        } else {
+            tables.laneRunner.runLanes(works.size() + (hasCleanupLane ? 1 : 0), task);
+        }
+        if (hasCleanupLane) {
+            X.endWindow(System.nanoTime() - t0, window.countCommands());
+        }
         for (int index = 0; index < works.size(); index++) {
             lanes.get(index).writer.publishChanges();
         }

@@ -14,6 +14,7 @@ final class Lane {
 
     private static final int MAX_GROUP_SIZE = 3 * Prefetching.WINDOW_SIZE / 2;
 
+    final int li;
     final LaneWriter writer;
     final Occupancy occupancy;
     final TicketLimits limits;
@@ -28,6 +29,7 @@ final class Lane {
     /** @param onGroupRetired called when a limit group may have retired */
     Lane(CatalogTables tables, int laneIndex, Runnable onGroupRetired) {
         this.tables = tables;
+        li = laneIndex;
         writer = new LaneWriter(tables, laneIndex > 0);
         occupancy = new Occupancy(tables, writer);
         limits = new TicketLimits(tables, writer);
@@ -44,11 +46,16 @@ final class Lane {
         int groupSize = Math.ceilDiv(work.getCount(), 1 + work.getCount() / MAX_GROUP_SIZE);
         for (int start = 0; start < work.getCount(); start += groupSize) {
             int end = Math.min(work.getCount(), start + groupSize);
+            long t0 = System.nanoTime();
             prefetcher.prefetchCommands(work, start, end, request);
+            long t1 = System.nanoTime();
             for (int index = start; index < end; index++) {
                 executeCommand(work, index, output);
                 work.endResult(index);
             }
+            X.L[li][16] += end - start;
+            X.L[li][17] += t1 - t0;
+            X.L[li][18] += System.nanoTime() - t1;
         }
         tables.reportCommand(null);
     }

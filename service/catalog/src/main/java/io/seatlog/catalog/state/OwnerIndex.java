@@ -196,6 +196,14 @@ final class OwnerIndex {
         return page[ownerHash & (page.length - 1)];
     }
 
+    void touchBuckets(int[] ownerHashes, int count) {
+        long zero = X.zero;
+        for (int index = 0; index < count; index++) {
+            long[] page = pages[getPageIndex(ownerHashes[index])];
+            page[ownerHashes[index] & (page.length - 1)] += zero;
+        }
+    }
+
     long loadBuckets(int[] ownerHashes, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {

@@ -135,6 +135,15 @@ final class Prefetcher {
     }
 
     private long loadRoots() {
+        if (X.v == 1 || X.v == 2) {
+            store.cartsById.touchHeaders(cartHashes, cartCount);
+        }
+        if (X.v == 1) {
+            store.heldByOwner.touchBuckets(ownerHashes, cartCount);
+        }
+        if (X.v == 1 || X.v == 5) {
+            store.cells.touchFreeCells(writer.getFreeSlots(), cartCount - storedCount);
+        }
         long sum = store.heldByOwner.loadBuckets(ownerHashes, cartCount)
                 + store.soldByOwner.loadBuckets(soldOwnerHashes, soldCount)
                 + store.cells.loadFreeCells(writer.getFreeSlots(), cartCount - storedCount);
@@ -149,6 +158,9 @@ final class Prefetcher {
     }
 
     private long loadCells() {
+        if (X.v == 1) {
+            store.cartsById.touchEntries(cartHashes, cartCount);
+        }
         for (int index = 0; index < storedCount; index++) {
             int cartIndex = storedCarts[index];
             int slot = CartIndex.getSlot(store.cartsById.findMatch(cartHashes[cartIndex], 0));

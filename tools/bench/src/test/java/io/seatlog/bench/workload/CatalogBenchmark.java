@@ -86,6 +86,7 @@ final class CatalogBenchmark {
                 Duration.ZERO,
                 Duration.ofSeconds(Long.parseLong(arguments[1])),
                 1));
+        io.seatlog.catalog.state.X.print();
         if (arguments.length > 2) {
             return;
         }
