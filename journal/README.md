@@ -23,6 +23,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Catching up](catch-up.md)
 - [Check values for seats and stored results](check-values.md)
 - [The time of CI](ci-time.md)
+- [Closing each burst with a repair](closing-repairs.md)
 - [Client authentication](client-authentication.md)
 - [Encoding commands in the client](client-encoding.md)
 - [When the client retries](client-failover.md)

@@ -31,7 +31,7 @@ One run per row, of five processes on 16 otherwise idle cores. The time counts f
 The fourth row passes the other tests of the streams, and is the one to continue from. Untried: abandon old datagrams only if their message is small.
 
 **Tests.** In `SharedBottleneckTest`, `congestionEndsOnPathBelowSumOfMinimumRates` (45% dropped 5 to 10 s after the overload) and
-`repairSymbolsDoNotCongestPathBelowSumOfMinimumRates` (23%) are expected to fail. The same traffic passes on faster paths.
+`repairSymbolsDoNotCongestPathBelowSumOfMinimumRates` (23%) failed. The second passes since [tail repairs](closing-repairs.md) follow every 5 ms instead of 4; the first is expected to fail. The same traffic passes on faster paths.
 They show the congestion of the streams, without the protocol above them.
 
 **After an outage.** Another independent tester (a model) cut links of 400 KB/s for 3 s at 1,500 to 3,000 commands/s, which they barely carried. In five of five

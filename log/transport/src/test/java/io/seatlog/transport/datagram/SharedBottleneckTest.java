@@ -50,7 +50,6 @@ class SharedBottleneckTest {
     }
 
     @Test
-    @ExpectedToFail("journal/slow-links-stay-congested.md")
     void repairSymbolsDoNotCongestPathBelowSumOfMinimumRates() throws ProtocolException {
         repairSymbolsOfSmallMessagesDoNotCongestPath(280_000);
     }

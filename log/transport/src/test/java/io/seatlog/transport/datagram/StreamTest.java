@@ -93,6 +93,23 @@ class StreamTest {
         assertThat((double) path.offeredBytes / stream.writtenBytes).isLessThan(maxWireRatio);
     }
 
+    /** A turn sends the batch of 80,000 commands/s, and a critical reply follows by itself. */
+    @ParameterizedTest
+    @CsvSource({"0.01, 0.99, 1.3", "0.05, 0.97, 1.5"})
+    void repairsLossBeforeTheNextTurn(double lossRatio, double quantile, double maxWireRatio) throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(1);
+        path.lossRatio = lossRatio;
+        SimulatedPath.Stream stream = path.new Stream(StreamPolicy.URGENT);
+        for (int turn = 0; turn < 7_500; turn++) {
+            stream.writeMessage(9_400);
+            path.runMillis(2);
+            stream.writeMessage(60);
+            path.runMillis(2);
+        }
+        assertThat(stream.getExtraDelayMillis(quantile)).isLessThan(1);
+        assertThat((double) path.offeredBytes / stream.writtenBytes).isLessThan(maxWireRatio);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void fillsBottleneckWithoutFloodingIt(boolean isUrgent) throws ProtocolException {

@@ -1,0 +1,44 @@
+# Closing each burst with a repair
+
+## Problem
+
+With 1% and 5% packet loss, the p99 was 221 and 219 ms, and that of 0.4.0 213 and 216 ms. Without loss the two were equal.
+
+The guess was the [longer turns of the near regions](turns-with-slack.md). The cause was older: since [turns of 4 ms](critical-path-turns.md), a link carries one burst of seven datagrams
+per turn, and a vote by itself. Repair symbols were sent by count, one per eight datagrams at 1% loss, wherever in a burst that fell. A datagram that was lost after the last repair, or a lost vote,
+therefore waited for the next turn. A commit needs about eight datagrams on its critical path, so 8% of all commits waited. 0.4.0 sent small batches all the time, and the next repair was never far.
+
+## Design
+
+While the smoothed loss of a `CONSENSUS` stream exceeds 0.05%:
+
+- The repairs that a burst earns wait for its end, where they cover all of it.
+- A burst that has earned none borrows one, at most every 3 ms.
+- A burst of one small symbol gets a repair that covers only itself, and is as small.
+
+The repairs of a silent stream follow every 5 ms instead of 4, so that none is sent just before the next turn. The wire format is unchanged.
+
+## Result
+
+In virtual time (`StreamTest.repairsLossBeforeTheNextTurn`), the delay of a message above that of the link:
+
+| Loss | Version | p97, ms | p99, ms | p99.9, ms | Wire bytes per message byte |
+|---|---|---|---|---|---|
+| 1% | Before | 2.0 | 4.0 | 4.0 | 1.34 |
+| | Closing repairs | 0.1 | 0.1 | 4.0 | 1.35 |
+| | **And a tail of 5 ms** | 0.1 | 0.1 | 4.1 | 1.22 |
+| 5% | Before | 2.0 | 4.0 | 4.1 | 1.52 |
+| | Closing repairs | 0.1 | 2.0 | 4.1 | 1.52 |
+| | **And a tail of 5 ms** | 0.1 | 2.1 | 8.1 | 1.42 |
+
+Five replicas at 400,000 commands/s on 12 cores of a busy Intel Xeon, in runs of 8 s. Cells are the median of the seconds' p99, in ms.
+
+| | No loss | 1% | 5% |
+|---|---|---|---|
+| Before | 211.8, 210.7 | 215.2, 212.7 | 218.0 |
+| Closing repairs | 215.8, with a busy compiler | 212.5, 213.8 | 212.4, 212.9 |
+
+## What remains, and what failed
+
+- The sender learns of the first loss after one round trip. Until then it repairs as on a clean path, which shows in the p99 of a run of a few seconds. Closing every burst would add about 1% of CPU time, by calculation.
+- The first version also closed the bursts of `BULK`, where no latency counts. `WindowLimitTest` then lost two messages in loss bursts of 200 datagrams.
