@@ -27,20 +27,19 @@ public final class CommandEncoder {
         inventorySize = getInventorySize.getAsInt();
     }
 
-    /** Appends a command on {@code seatCount} elements of {@code seats} from {@code seatOffset}, if it is valid. */
+    /** Appends a command on the first {@code seatCount} elements of {@code seats}, if it is valid. */
     void addCommand(
             BatchBuilder batch,
             long requestIdHigh,
             long requestIdLow,
             int operationNumber,
             IntUnaryOperator seats,
-            int seatOffset,
             int seatCount,
             long owner,
             long ttlMillis)
             throws InvalidInputException {
         SeatOperation operation = convertOperation(operationNumber);
-        loadKeys(seats, seatOffset, seatCount);
+        loadKeys(seats, seatCount);
         if (owner <= 0) {
             throw new InvalidInputException("owner", owner, "a positive integer");
         }
@@ -80,13 +79,13 @@ public final class CommandEncoder {
         };
     }
 
-    private void loadKeys(IntUnaryOperator seats, int seatOffset, int seatCount) throws InvalidInputException {
+    private void loadKeys(IntUnaryOperator seats, int seatCount) throws InvalidInputException {
         if (seatCount < 1 || seatCount > keys.length) {
             throw new InvalidInputException("seats", "has " + seatCount + " elements; expected 1 to " + keys.length);
         }
         int highestSeat = -1;
         for (int index = 0; index < seatCount; index++) {
-            int seat = seats.applyAsInt(seatOffset + index);
+            int seat = seats.applyAsInt(index);
             if (!isSeat(seat)) {
                 throw createSeatError("seats[" + index + "]", seat);
             }

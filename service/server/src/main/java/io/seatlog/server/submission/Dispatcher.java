@@ -81,7 +81,6 @@ public final class Dispatcher implements BatchSubmitter {
                         low,
                         command.getOperationValue(),
                         command::getSeats,
-                        0,
                         command.getSeatsCount(),
                         command.getOwner(),
                         command.getTtlMs()),

@@ -156,7 +156,7 @@ public final class StreamCodec {
         return oldestMillis;
     }
 
-    private static int skipColumn(CodedInputStream fields) throws IOException {
+    static int skipColumn(CodedInputStream fields) throws IOException {
         int byteCount = fields.readRawVarint32();
         fields.skipRawBytes(byteCount);
         return byteCount;
