@@ -50,7 +50,13 @@ record PeerReports(Map<FeedPeer, FeedPeer.Report> reportsByPeer, int silentCount
     }
 
     boolean hasRefusingPeer() {
-        return reportsByPeer.values().stream().anyMatch(FeedPeer.Report::isRefusing);
+        // Each submission asks, and a stream would cost more than the rest of its checks.
+        for (FeedPeer.Report report : reportsByPeer.values()) {
+            if (report.isRefusing()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the ranks that a peer has or will have. A silent peer may have any. */

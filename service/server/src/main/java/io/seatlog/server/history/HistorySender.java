@@ -61,10 +61,7 @@ final class HistorySender {
             resultsWriter.writeVarint(results.getCommandIndex(entry));
             resultsWriter.writeByte(results.getOutcome(entry).ordinal());
             resultsWriter.writeVarint(results.readResult(entry, resultReader).getRemaining());
-            while (resultReader.getRemaining() > 0) {
-                int byteCount = Math.min(Long.BYTES, resultReader.getRemaining());
-                resultsWriter.writeUnsigned(resultReader.readUnsigned(byteCount), byteCount);
-            }
+            resultReader.copyRemainingTo(resultsWriter);
         }
         return ExecutedInstance.newBuilder()
                 .setCoordinator(executed.coordinator())

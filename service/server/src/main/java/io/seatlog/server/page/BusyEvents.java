@@ -22,6 +22,11 @@ public final class BusyEvents implements ExecutionListener {
     static final int MAX_LISTED_COUNT = 8;
     private static final int MAX_TRACKED_COUNT = 64;
     private static final int TARGET_SAMPLE_COUNT = 1_000;
+
+    /** A sample takes a scan of its batch, so at a high rate this many are consecutive commands. */
+    private static final int MAX_RUN_LENGTH = 8;
+
+    private static final int MIN_GAP_PER_RUN_ENTRY = 32;
     private static final int MAX_SAMPLE_COUNT = 2 * TARGET_SAMPLE_COUNT;
 
     /** The share of a score that remains after an interval. It keeps the order steady, and idle events listed. */
@@ -43,10 +48,11 @@ public final class BusyEvents implements ExecutionListener {
     @Override
     public synchronized void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
         commandCount += results.getCount();
+        int runLength = Math.clamp(meanSampleGap / MIN_GAP_PER_RUN_ENTRY, 1, MAX_RUN_LENGTH);
         while (nextEntry < results.getCount() && samples.size() < MAX_SAMPLE_COUNT) {
             samples.add(new Sample(batch, results, nextEntry));
             // A fixed gap would miss the events of a periodic load.
-            nextEntry += random.nextInt(1, 2 * meanSampleGap);
+            nextEntry += samples.size() % runLength == 0 ? random.nextInt(1, 2 * runLength * meanSampleGap) : 1;
         }
         nextEntry = Math.max(0, nextEntry - results.getCount());
     }
@@ -58,7 +64,7 @@ public final class BusyEvents implements ExecutionListener {
         synchronized (this) {
             intervalSamples = samples;
             commandsPerSample = (double) commandCount / samples.size();
-            meanSampleGap = Math.clamp(commandCount / TARGET_SAMPLE_COUNT, 1, Integer.MAX_VALUE / 4);
+            meanSampleGap = Math.clamp(commandCount / TARGET_SAMPLE_COUNT, 1, Integer.MAX_VALUE / 4 / MAX_RUN_LENGTH);
             samples = new ArrayList<>();
             commandCount = 0;
             nextEntry = 0;
