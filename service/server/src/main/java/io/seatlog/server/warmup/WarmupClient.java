@@ -23,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The load of {@link Warmup}: varied enough that real traffic meets few branches that the compiler has not seen. */
 final class WarmupClient implements StreamObserver<ResultBatch> {
@@ -68,7 +69,7 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
     }
 
     /** @param fallback gets an occasional hedge */
-    void sendCommands(WarmupClient fallback) {
+    void sendCommands(@Nullable WarmupClient fallback) {
         if (sentCount - answeredCount.get() > MAX_IN_FLIGHT_COMMANDS) {
             return;
         }
@@ -87,7 +88,7 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
         singleCommands.sendCommands();
         catalog.sendCommands();
         history.sendQueries(catalog.getNewestEvent() - 1);
-        if (random.nextInt(STEPS_PER_HEDGE) == 0) {
+        if (fallback != null && random.nextInt(STEPS_PER_HEDGE) == 0) {
             // The first attempts of the older batch have mostly executed, and those of the new one have not.
             fallback.sendBatch((random.nextBoolean() ? batch : olderBatch).setMayHaveExecuted(random.nextBoolean()));
             olderBatch = batch;

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The disposable replicas and their clients. The last replica has a fault in each round, because compiled code that has never
+ * The disposable replicas and their clients. The last replica has a fault in its first rounds, because compiled code that has never
  * seen one is discarded at the first, when the survivors can least afford that.
  */
 final class WarmupCluster implements AutoCloseable {
@@ -28,6 +28,10 @@ final class WarmupCluster implements AutoCloseable {
         }
     }
 
+    /** These follow the faults, and have no hedge either. Only then do the replicas defer messages, as they do in a sale. */
+    private static final int ROUTINE_ROUND_COUNT = 4;
+
+    private static final int CYCLE_ROUND_COUNT = Fault.values().length + ROUTINE_ROUND_COUNT;
     private static final int DISK_DELAY_MILLIS = 100;
 
     final List<WarmupClient> clients = new ArrayList<>();
@@ -36,6 +40,7 @@ final class WarmupCluster implements AutoCloseable {
     private int roundCount;
     private int senderCount;
     private int faultMillis;
+    private boolean isRoutineRound;
 
     WarmupCluster(ClusterConfig config, Path directory, ServerLauncher launcher) throws IOException {
         names = config.getReplicaNames();
@@ -57,7 +62,12 @@ final class WarmupCluster implements AutoCloseable {
         if (roundCount++ == 0) {
             return;
         }
-        Fault fault = Fault.values()[(roundCount - 2) % Fault.values().length];
+        int cycleIndex = (roundCount - 2) % CYCLE_ROUND_COUNT;
+        isRoutineRound = cycleIndex >= Fault.values().length;
+        if (isRoutineRound) {
+            return;
+        }
+        Fault fault = Fault.values()[cycleIndex];
         faultMillis = fault.durationMillis;
         if (fault == Fault.SLOW_DISK) {
             clients.getLast().setFaults(Faults.newBuilder().setDiskDelayMs(DISK_DELAY_MILLIS));
@@ -79,7 +89,7 @@ final class WarmupCluster implements AutoCloseable {
             clients.forEach(client -> client.setFaults(Faults.newBuilder()));
         }
         for (int index = 0; index < senderCount; index++) {
-            clients.get(index).sendCommands(clients.get((index + 1) % clients.size()));
+            clients.get(index).sendCommands(isRoutineRound ? null : clients.get((index + 1) % clients.size()));
         }
     }
 
