@@ -36,7 +36,7 @@ final class BottleneckCosts {
             return 0;
         }
         if (kind == Stage.Kind.EXECUTOR && bottleneck.resource() == Resource.EXECUTOR) {
-            return bottleneck.computeMicros(items.stream()
+            return drawStallMicros() + bottleneck.computeMicros(items.stream()
                     .flatMap(item -> ((QueuedInputs) item).inputs().stream())
                     .mapToLong(this::countCommittedCommands)
                     .sum());
@@ -51,6 +51,20 @@ final class BottleneckCosts {
         return records.getCount() == 0
                 ? 0
                 : Math.max(Bottleneck.MIN_SYNC_MICROS, bottleneck.computeMicros(records.getSum()));
+    }
+
+    private static final long STALL = Long.getLong("stall", 0) * 1000;
+    private static final long GAP = Long.getLong("gap", 3000) * 1000;
+    private long nextStall;
+
+    private long drawStallMicros() {
+        long now = machine.context.getTime();
+        if (STALL == 0 || now < nextStall) {
+            return 0;
+        }
+        boolean isFirst = nextStall == 0;
+        nextStall = now + machine.context.random().drawUniform(0, 2 * GAP);
+        return isFirst ? 0 : machine.context.random().drawUniform(0, STALL);
     }
 
     /** Catch-up is not charged, because the transport gives it only what consensus leaves. */

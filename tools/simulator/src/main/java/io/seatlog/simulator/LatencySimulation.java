@@ -50,7 +50,7 @@ final class LatencySimulation {
     private static final long LOAD_END_MICROS = LOAD_START_MICROS + 20 * SECOND;
 
     /** The real rates are this many times those of a run with a bottleneck. */
-    private static final int BOTTLENECK_SCALE = 100;
+    private static final int BOTTLENECK_SCALE = Integer.getInteger("scale", 100);
 
     /** Above the request timeout of the client. */
     private static final long RESULT_TIMEOUT = 11 * SECOND;

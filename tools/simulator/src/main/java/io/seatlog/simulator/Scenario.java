@@ -60,7 +60,7 @@ record Scenario(
     static final long PROBE_GAP = 100 * MILLISECOND;
     static final long MAX_SKEW = 100 * MILLISECOND;
 
-    private static final int ADMISSION_HEADROOM = 10_000;
+    private static final int ADMISSION_HEADROOM = Integer.getInteger("head", 10_000);
     private static final int INSTANCE_BYTES = 500;
 
     /** With this value, the regression seeds that were found without relaying run without it. */

@@ -213,8 +213,11 @@ public final class Pipeline implements CommandLog {
 
     private StageDelay measureStageDelay() {
         long now = environment.readMonotonicMicros();
-        return protocol.getDelay(now).takeMaximum(log.getDelay(now)).takeMaximum(executor.getDelay(now));
+        long scaled = executor.getDelay(now).totalMicros() / K;
+        return protocol.getDelay(now).takeMaximum(log.getDelay(now)).takeMaximum(new StageDelay(scaled, scaled));
     }
+
+    private static final int K = Integer.getInteger("k", 1);
 
     private void onOutput(Output output) {
         environment.observeOutput(output);

@@ -181,7 +181,7 @@ public final class AdmissionController {
         submissions.setDeadlineMicros(deadlineMicros);
         submissions.setMaxProposedCommands(tableLimit.computeMaxProposedCommands());
         readiness.updateState();
-        limit.recordDelay(load.getQueueingMicros(), elapsedMicros, isShedding);
+        limit.recordDelay(load.getQueueingMicros(), elapsedMicros, isShedding, newCommands.getCommandCount() > 0);
         window.updateLimit(now, elapsedMicros, readiness.getExecutionLagMicros(), deadlineMicros);
         instances.updateCount(clock.getClusterMicros() - readiness.getExecutionLagMicros());
         storms.runChecks();

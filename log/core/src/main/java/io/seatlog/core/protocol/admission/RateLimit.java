@@ -26,11 +26,20 @@ final class RateLimit {
         headroom = maxHeadroom;
     }
 
-    void recordDelay(long delayMicros, long elapsedMicros, boolean isShedding) {
-        double marginMicros = (double) (Timeouts.TARGET_QUEUE_DELAY - delayMicros);
-        gain = Math.max(0, 1 + marginMicros / GAIN_RANGE_MICROS);
+    private static final double UP = Integer.getInteger("up", 100) * 1e3;
+    private static final double DOWN = Integer.getInteger("down", 100) * 1e3;
+    private static final double ZERO = Integer.getInteger("zero", 150) * 1e3;
+    private static final double GROW = Integer.getInteger("grow", 100) * 1e3;
+    private static final double TARGET = Integer.getInteger("target", 50) * 1e3;
+    private double headroomGain = 1;
+
+    void recordDelay(long delayMicros, long elapsedMicros, boolean isShedding, boolean hasQueue) {
+        double marginMicros = TARGET - delayMicros;
+        double steepGain = Math.max(0, 1 + marginMicros / GAIN_RANGE_MICROS);
+        headroomGain = Math.clamp(2 * steepGain - 1, 0, steepGain);
+        gain = Math.max(0, Math.min(1 + marginMicros / (marginMicros > 0 ? UP : DOWN), (ZERO - delayMicros) / GAIN_RANGE_MICROS));
         // Under lasting overload all headroom is used at once, so fast growth would overshoot the capacity.
-        double growthMicros = isShedding ? Timeouts.MAX_QUEUE_DELAY : DOUBLING_MICROS;
+        double growthMicros = isShedding ? Timeouts.MAX_QUEUE_DELAY : hasQueue ? GROW : DOUBLING_MICROS;
         double stepCount = elapsedMicros / (marginMicros > 0 ? growthMicros : Timeouts.TARGET_QUEUE_DELAY);
         headroom = Math.clamp(
                 headroom * StrictMath.pow(2, stepCount * marginMicros / Timeouts.TARGET_QUEUE_DELAY),
@@ -50,7 +59,6 @@ final class RateLimit {
     double computeRate(double recentRate) {
         // The headroom can be many times the capacity, so that a fraction of it still admits a whole burst. Above the
         // target delay it therefore falls twice as fast.
-        double headroomGain = Math.clamp(2 * gain - 1, 0, gain);
         return Math.max(minHeadroom, recentRate * gain + headroom * headroomGain);
     }
 }
