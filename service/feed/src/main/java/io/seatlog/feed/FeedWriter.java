@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FeedWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FeedWriter.class);
-    private static final long SYNC_INTERVAL_MILLIS = 250;
+    private static final long SYNC_INTERVAL_MILLIS = Long.getLong("feedsync", 250);
     private static final long RETENTION_INTERVAL_MICROS = 1_000_000;
     /** A range without commands is written once it is this long. */
     private static final long IDLE_BLOCK_MICROS = 2_000_000;

@@ -106,7 +106,7 @@ final class ReadSide implements AutoCloseable {
 
     ExecutionListener getListener() {
         return ExecutionListener.combineListeners(
-                ExecutionListener.combineListeners(progress, feed),
+                Boolean.getBoolean("nofeed") ? progress : ExecutionListener.combineListeners(progress, feed),
                 ExecutionListener.combineListeners(salesMetrics, busyEvents));
     }
 
