@@ -51,7 +51,17 @@ public final class RequestLedger {
 
     /** Call before the request is sent. */
     public void recordSubmission(long index) {
-        WORD.setRelease(getOrCreatePage(index), getSlot(index), FLAG);
+        recordSubmission(index, (char) 0);
+    }
+
+    /** Also keeps {@code label} in the place of the detail, until the reply. */
+    public void recordSubmission(long index, char label) {
+        WORD.setRelease(getOrCreatePage(index), getSlot(index), FLAG | label);
+    }
+
+    /** Valid only before {@link #recordReply}. */
+    public char getLabel(long index) {
+        return (char) getReply(index);
     }
 
     /** @param offsetMicros the time from the start of the run, read after the reply arrived */

@@ -37,6 +37,10 @@ public final class RegionLoad implements AutoCloseable {
 
     private static final long TAG_TIME_MASK = (1L << TAG_TIME_BITS) - 1;
 
+    private static final int HOLD_LABEL = 1;
+    private static final int PURCHASE_LABEL = 2;
+    private static final int OUTSIDE_HOT_EVENT_LABEL = 4;
+
     /** Above the client's own limit on a request, after which it reports a final status. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
 
@@ -182,17 +186,24 @@ public final class RegionLoad implements AutoCloseable {
         long tag = (index << TAG_TIME_BITS) | (arrival.getOffsetMicros() & TAG_TIME_MASK);
         long idHigh = plan.requestIds.encodeHigh(originalIndex, unixMillis);
         long idLow = plan.requestIds.encodeLow(originalIndex, unixMillis);
-        plan.ledger.recordSubmission(index);
         if (plan.workload instanceof PlatformWorkload platform) {
-            client.submit(tag, idHigh, idLow, platform.createCommand(index, unixMillis));
+            CatalogCommand command = platform.createCommand(index, unixMillis);
+            plan.ledger.recordSubmission(index, createLabel(command instanceof CatalogCommand.Hold, command instanceof CatalogCommand.Purchase, !platform.isOnHotEvent(command)));
+            client.submit(tag, idHigh, idLow, command);
         } else {
             plan.workload.loadRequest(index, request);
+            boolean isOriginal = originalIndex == index;
+            plan.ledger.recordSubmission(index, createLabel(isOriginal && request.operation == Operation.HOLD, isOriginal && request.operation == Operation.PURCHASE, false));
             client.submit(tag, idHigh, idLow, request);
         }
     }
 
+    /** The label tells the counters what a reply answers, which saves generating the command again. */
+    private static char createLabel(boolean isHold, boolean isPurchase, boolean isOutsideHotEvent) {
+        return (char) ((isHold ? HOLD_LABEL : 0) | (isPurchase ? PURCHASE_LABEL : 0) | (isOutsideHotEvent ? OUTSIDE_HOT_EVENT_LABEL : 0));
+    }
+
     private final class ResultRecorder implements ResultHandler {
-        private final SeatRequest answeredRequest = new SeatRequest();
         private long nowMicros;
 
         @Override
@@ -204,6 +215,7 @@ public final class RegionLoad implements AutoCloseable {
         public void onResult(long tag, Status status, long detail, int attemptCount) {
             long index = tag >>> TAG_TIME_BITS;
             long latencyMicros = (nowMicros - tag) & TAG_TIME_MASK;
+            char label = plan.ledger.getLabel(index);
             plan.ledger.recordReply(index, status, detail, nowMicros);
             long measuredOffsetMicros = nowMicros - latencyMicros - plan.warmupMicros;
             if (measuredOffsetMicros < 0) {
@@ -220,29 +232,13 @@ public final class RegionLoad implements AutoCloseable {
                     countResult(windowCounters[windowIndex], status, latencyMicros, attemptCount);
                 }
             }
-            if (plan.workload instanceof PlatformWorkload platform) {
-                CatalogCommand command = platform.createCommand(index, 0);
-                if (Statuses.isExecuted(status) && !platform.isOnHotEvent(command)) {
-                    getCounters().recordLatency(Subset.OUTSIDE_HOT_EVENT, latencyMicros);
-                }
-                if (status == Status.OK) {
-                    countSuccess(
-                            command instanceof CatalogCommand.Hold,
-                            command instanceof CatalogCommand.Purchase,
-                            latencyMicros);
-                }
-            } else if (status == Status.OK && plan.workload.getOriginal(index) == index) {
-                plan.workload.loadRequest(index, answeredRequest);
-                Operation operation = answeredRequest.operation;
-                countSuccess(operation == Operation.HOLD, operation == Operation.PURCHASE, latencyMicros);
+            if ((label & OUTSIDE_HOT_EVENT_LABEL) != 0 && Statuses.isExecuted(status)) {
+                getCounters().recordLatency(Subset.OUTSIDE_HOT_EVENT, latencyMicros);
             }
-        }
-
-        private void countSuccess(boolean isHold, boolean isPurchase, long latencyMicros) {
-            if (isHold) {
+            if (status == Status.OK && (label & HOLD_LABEL) != 0) {
                 getCounters().incrementCounter(Counter.SUCCESSFUL_HOLDS);
                 getCounters().recordLatency(Subset.SUCCESSFUL_HOLDS, latencyMicros);
-            } else if (isPurchase) {
+            } else if (status == Status.OK && (label & PURCHASE_LABEL) != 0) {
                 getCounters().incrementCounter(Counter.SUCCESSFUL_PURCHASES);
             }
         }
