@@ -56,3 +56,20 @@ Three readers also had such an interval without reads. Frankfurt's host withheld
 ### What failed in the tools
 
 - `bin/load-readers` lost wrk's result in long runs, here for nine readers of ten: curl's full buffer ended within a line of their common pipe. The rates above are counted in wrk's script.
+- A soft heap limit of 14 GiB for `bench` saved no collector time, and its first touch of that memory made the generator 3 s late. These hosts back memory slowly.
+
+## The voters alone, on the same machines
+
+Each check was clean and complete, except that the transfers were stopped early.
+
+| Last commit | Offered | Executed per second | p50, p99, ms | Notes |
+|---|---|---|---|---|
+| "Record the simulator's sweeps of 0.5.0" | 100,000/s, 55 s | All | p99 221 in the median second | 212 to 266 by second |
+| The same | 600,000/s, 60 s | 598,000 | 230, 1,057 | The slowest 1% waited 791 ms in admission, with executors 65 to 78% busy |
+| The same | `--even`, 60 s | 474,000 | 732, 1,453 | 292,000/s in [the last run](where-the-time-goes.md#faults-and-an-even-spread) of nearly the same code, on other hosts |
+| "Record the first run of the whole target" | 600,000/s, 170 s, a kill | 558,000 | 256, 3,592 | With the late generator |
+
+In the last row, Frankfurt was killed and started 10 s later. It had restored its state after 27 s, needed no checkpoint of a peer, and served after 67 s. Without it, the others executed about 400,000/s.
+
+**A transfer over a real limit of 400 Mbit/s,** at 100,000 commands/s, gained 31 to 33 MB/s of the 44 to 46 that the machine received, which include the live log.
+After a cut of 0.5 s, the old code fell to 0 within the 10 s that were observed. With "Stop one reordered part from repeating a whole transfer", it fell to 21 MB/s and recovered within 10 s.
