@@ -73,3 +73,7 @@ In the last row, Frankfurt was killed and started 10 s later. It had restored it
 
 **A transfer over a real limit of 400 Mbit/s,** at 100,000 commands/s, gained 31 to 33 MB/s of the 44 to 46 that the machine received, which include the live log.
 After a cut of 0.5 s, the old code fell to 0 within the 10 s that were observed. With "Stop one reordered part from repeating a whole transfer", it fell to 21 MB/s and recovered within 10 s.
+
+## A question for one AMD machine
+
+How much of the executor's time is cache traffic between cores, which the development machine's Xeon does not have, and does prefetching speed up the checker's model on slow memory?
