@@ -70,6 +70,34 @@ public final class CatalogModel {
         }
     }
 
+    /**
+     * Overlaps the cache misses of the next commands, and changes nothing. Each loop follows few references, so that the processor
+     * reaches many commands at once. The caller must keep the result, or the compiler removes the loads.
+     */
+    public long prefetchState(List<CartCommand> commands) {
+        long sum = 0;
+        ModelCart[] carts = new ModelCart[commands.size()];
+        ModelEvent[] firstEvents = new ModelEvent[commands.size()];
+        for (int index = 0; index < carts.length; index++) {
+            carts[index] = cartsById.get(commands.get(index).cartId());
+        }
+        for (int index = 0; index < carts.length; index++) {
+            CartCommand command = commands.get(index);
+            firstEvents[index] = events.eventsById.get((long) (
+                    command instanceof Hold hold ? hold.items().getFirst().event() : command.events().getFirst()));
+        }
+        for (ModelCart cart : carts) {
+            sum += cart == null ? 0 : cart.lines.getFirst().item.count();
+        }
+        for (ModelEvent event : firstEvents) {
+            sum += event == null ? 0 : event.timeMs + event.holds.getFirstDeadlineMs();
+        }
+        for (ModelEvent event : firstEvents) {
+            sum += event == null ? 0 : event.sections.getFirst().prefetchSeats();
+        }
+        return sum;
+    }
+
     /** Adds an event whose {@code soldSeats} belong to {@code cartCount} carts that the model does not keep yet. */
     public void addPartlySoldEvent(CatalogCommand.CreateEvent create, List<Item> soldSeats, int cartCount) {
         events.executeCommand(create, 0);

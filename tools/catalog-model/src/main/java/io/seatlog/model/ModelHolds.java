@@ -13,6 +13,10 @@ final class ModelHolds {
         return count;
     }
 
+    long getFirstDeadlineMs() {
+        return first == null ? Long.MAX_VALUE : first.deadlineMs;
+    }
+
     /**
      * Searches from the end, where most new deadlines belong.
      *

@@ -39,6 +39,10 @@ final class ModelSection {
         return channel.isEmpty() ? freeGeneralSaleSeats : freeSeats.computeIfAbsent(channel, _ -> new BitSet());
     }
 
+    int prefetchSeats() {
+        return layout.capacity() + freeGeneralSaleSeats.length() + rowEnds.length() + channelsBySeat.size();
+    }
+
     String getChannel(int seat) {
         return channelsBySeat.getOrDefault(seat, "");
     }

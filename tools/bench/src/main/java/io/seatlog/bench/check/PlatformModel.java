@@ -25,6 +25,9 @@ final class PlatformModel {
     private final BitSet enteredRanks = new BitSet();
     private final Long2LongHashMap submissionMillisByKey = new Long2LongHashMap(0);
 
+    @SuppressWarnings("UnusedVariable") // The store keeps the loads of prefetchState alive.
+    private long prefetchSink;
+
     PlatformModel(PlatformCatalog catalog) {
         this.catalog = catalog;
     }
@@ -43,6 +46,11 @@ final class PlatformModel {
             }
         }
         return model.executeCommand(command, timestampMillis, startMillis);
+    }
+
+    /** See {@link CatalogModel#prefetchState}. */
+    void prefetchState(List<CartCommand> commands) {
+        prefetchSink = model.prefetchState(commands);
     }
 
     private void enterEvent(long eventId) {
