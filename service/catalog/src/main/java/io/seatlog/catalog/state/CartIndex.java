@@ -11,7 +11,6 @@ import java.util.function.IntConsumer;
  */
 final class CartIndex {
     private static final int SLOT_BITS = 31;
-    private static final int MIN_CAPACITY = 4;
 
     /** Stands for all unused segments, and is too small for an entry. */
     private final long[] emptySegment = new long[2];
@@ -53,6 +52,14 @@ final class CartIndex {
         return hash & (segments.length - 1);
     }
 
+    private static int computeHome(long[] segment, int hash) {
+        return 1 + Segments.computeHome(hash, segment.length - 1);
+    }
+
+    private static int getNextPosition(long[] segment, int position) {
+        return position + 1 == segment.length ? 1 : position + 1;
+    }
+
     static long createEntry(int hash, int slot) {
         return (long) hash << SLOT_BITS | slot;
     }
@@ -73,15 +80,16 @@ final class CartIndex {
      */
     long findMatch(int hash, long previousMatch) {
         long[] segment = segments[getSegmentIndex(hash)];
-        int mask = segment.length - 2;
-        int position = previousMatch == 0 ? Segments.computeHome(hash, mask + 1) : (int) (previousMatch >>> SLOT_BITS);
-        for (; ; position++) {
-            long entry = Parity.getLong(segment, 1 + (position & mask));
+        int position = previousMatch == 0
+                ? computeHome(segment, hash)
+                : getNextPosition(segment, (int) (previousMatch >>> SLOT_BITS));
+        for (; ; position = getNextPosition(segment, position)) {
+            long entry = Parity.getLong(segment, position);
             if (entry == 0) {
                 return 0;
             }
             if (getHash(entry) == hash) {
-                return (position + 1L) << SLOT_BITS | getSlot(entry);
+                return (long) position << SLOT_BITS | getSlot(entry);
             }
         }
     }
@@ -90,10 +98,9 @@ final class CartIndex {
     int findOnlyCart(long cartId, CartCells cells) {
         int hash = CatalogKeys.hashId(cartId);
         long[] segment = segments[getSegmentIndex(hash)];
-        int mask = segment.length - 2;
         int foundSlot = 0;
-        for (int position = Segments.computeHome(hash, mask + 1); ; position = (position + 1) & mask) {
-            long entry = Parity.getLong(segment, 1 + position);
+        for (int position = computeHome(segment, hash); ; position = getNextPosition(segment, position)) {
+            long entry = Parity.getLong(segment, position);
             if (entry == 0) {
                 return foundSlot;
             }
@@ -115,17 +122,16 @@ final class CartIndex {
         int segmentIndex = getSegmentIndex(hash);
         long[] segment = segments[segmentIndex];
         if (Segments.isFull(Parity.getLong(segment, 0), segment.length - 1, segmentIndex)) {
-            segment = growSegment(segmentIndex);
+            segment = growSegment(segmentIndex, Parity.getLong(segment, 0));
         }
         Parity.addLong(segment, 0, 1);
-        Parity.setLong(segment, 1 + findPosition(segment, hash, 0), createEntry(hash, slot));
+        Parity.setLong(segment, findPosition(segment, hash, 0), createEntry(hash, slot));
     }
 
     /** Returns the position of {@code entry}, which must exist unless it is 0. */
     private static int findPosition(long[] segment, int hash, long entry) {
-        int mask = segment.length - 2;
-        for (int position = Segments.computeHome(hash, mask + 1); ; position = (position + 1) & mask) {
-            long storedEntry = Parity.getLong(segment, 1 + position);
+        for (int position = computeHome(segment, hash); ; position = getNextPosition(segment, position)) {
+            long storedEntry = Parity.getLong(segment, position);
             if (storedEntry == entry) {
                 return position;
             }
@@ -135,13 +141,21 @@ final class CartIndex {
         }
     }
 
-    private long[] growSegment(int segmentIndex) {
+    /** For a restore, which would otherwise rehash each entry five times. */
+    void presizeSegment(int hash) {
+        int segmentIndex = getSegmentIndex(hash);
+        if (segments[segmentIndex] == emptySegment) {
+            growSegment(segmentIndex, Segments.predictEntryCount(segments, segmentIndex));
+        }
+    }
+
+    private long[] growSegment(int segmentIndex, long entryCount) {
         long[] oldSegment = segments[segmentIndex];
-        long[] segment = new long[Math.max(1 + MIN_CAPACITY, 2 * oldSegment.length - 1)];
+        long[] segment = new long[1 + Segments.computeCapacity(entryCount, segmentIndex)];
         segment[0] = oldSegment[0];
         for (int index = 1; index < oldSegment.length; index++) {
             if (oldSegment[index] != 0) {
-                segment[1 + findPosition(segment, getHash(Parity.getLong(oldSegment, index)), 0)] = oldSegment[index];
+                segment[findPosition(segment, getHash(Parity.getLong(oldSegment, index)), 0)] = oldSegment[index];
             }
         }
         segments[segmentIndex] = segment;
@@ -151,15 +165,16 @@ final class CartIndex {
 
     void removeEntry(int hash, int slot) {
         long[] segment = segments[getSegmentIndex(hash)];
-        int mask = segment.length - 2;
+        int capacity = segment.length - 1;
         int gap = findPosition(segment, hash, createEntry(hash, slot));
-        for (int next = (gap + 1) & mask; segment[1 + next] != 0; next = (next + 1) & mask) {
-            int home = Segments.computeHome(getHash(Parity.getLong(segment, 1 + next)), mask + 1);
+        for (int next = getNextPosition(segment, gap); segment[next] != 0; next = getNextPosition(segment, next)) {
+            int home = computeHome(segment, getHash(Parity.getLong(segment, next)));
+            int slack = Segments.computeDistance(home, next, capacity) - Segments.computeDistance(gap, next, capacity);
             // Without a branch: the word at the gap is overwritten again if the entry stays.
-            segment[1 + gap] = segment[1 + next];
-            gap += (next - gap) & ~((((next - home) & mask) - ((next - gap) & mask)) >> 31);
+            segment[gap] = segment[next];
+            gap += (next - gap) & ~(slack >> 31);
         }
-        segment[1 + gap] = 0;
+        segment[gap] = 0;
         Parity.addLong(segment, 0, -1);
     }
 
@@ -187,7 +202,7 @@ final class CartIndex {
         }
         for (int index = 0; index < count; index++) {
             long[] segment = segments[getSegmentIndex(hashes[index])];
-            int position = 1 + Segments.computeHome(hashes[index], segment.length - 1);
+            int position = computeHome(segment, hashes[index]);
             sum += segment[position] + Prefetching.loadWord(segment, position + Prefetching.LINE_WORDS / 2);
         }
         return sum;

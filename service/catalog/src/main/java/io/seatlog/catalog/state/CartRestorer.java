@@ -79,6 +79,7 @@ final class CartRestorer {
         cart.items[0] |= (long) events.getOrCreateSlot(firstEventIds[index]) << PackedItem.EVENT_SHIFT;
         if (cart.slot == 0) {
             cells.insertCart(cart, freeSlots);
+            cartsById.presizeSegment(hash);
             cartsById.addEntry(hash, cart.slot);
             insertedHashBits[getFilterWord(hash)] |= getFilterBit(hash);
         } else {

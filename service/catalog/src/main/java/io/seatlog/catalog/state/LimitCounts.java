@@ -19,7 +19,6 @@ final class LimitCounts implements RecordTable {
 
     private static final int GROUP_SHIFT = COUNT_BITS;
     private static final int HEADER_WORDS = 2;
-    private static final int MIN_CAPACITY = 4;
 
     private final LimitGroups groups;
 
@@ -101,12 +100,12 @@ final class LimitCounts implements RecordTable {
             return;
         }
         Parity.addLong(segment, 0, -1);
-        int mask = 2 * getCapacity(segment) - 1;
+        int wordCount = segment.length - HEADER_WORDS;
         int gap = position;
         for (int next = getNextPosition(segment, gap); segment[next] != 0; next = getNextPosition(segment, next)) {
             int ownerHash = CatalogKeys.hashId(Parity.getLong(segment, next));
             int home = computeHome(segment, ownerHash, getGroupSlot(Parity.getLong(segment, next + 1)));
-            if (((next - home) & mask) >= ((next - gap) & mask)) {
+            if (Segments.computeDistance(home, next, wordCount) >= Segments.computeDistance(gap, next, wordCount)) {
                 segment[gap] = segment[next];
                 segment[gap + 1] = segment[next + 1];
                 gap = next;
@@ -202,13 +201,13 @@ final class LimitCounts implements RecordTable {
     private long[] ensureCapacity(int segmentIndex) {
         long[] segment = segments[segmentIndex];
         return Segments.isFull(Parity.getLong(segment, 0), getCapacity(segment), segmentIndex)
-                ? growSegment(segmentIndex)
+                ? growSegment(segmentIndex, Parity.getLong(segment, 0))
                 : segment;
     }
 
-    private long[] growSegment(int segmentIndex) {
+    private long[] growSegment(int segmentIndex, long entryCount) {
         long[] oldSegment = segments[segmentIndex];
-        long[] segment = new long[HEADER_WORDS + 2 * Math.max(MIN_CAPACITY, 2 * getCapacity(oldSegment))];
+        long[] segment = new long[HEADER_WORDS + 2 * Segments.computeCapacity(entryCount, segmentIndex)];
         segment[0] = oldSegment[0];
         for (int oldPosition = HEADER_WORDS; oldPosition < oldSegment.length; oldPosition += 2) {
             if (oldSegment[oldPosition] != 0) {
@@ -306,6 +305,10 @@ final class LimitCounts implements RecordTable {
             }
             prefetching.consumeSum(loadEntries(ownerHashes, groupSlots, count));
             for (int index = 0; index < count; index++) {
+                int segmentIndex = ownerHashes[index] & (segments.length - 1);
+                if (segments[segmentIndex] == emptySegment) {
+                    growSegment(segmentIndex, Segments.predictEntryCount(segments, segmentIndex));
+                }
                 changeEntry(
                         owners[index],
                         groupSlots[index],
