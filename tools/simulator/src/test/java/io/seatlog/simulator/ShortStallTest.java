@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.replica.pipeline.Stage;
 import io.seatlog.simulator.Bottleneck.Resource;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A short stall must not cause a long one. See journal/admission-after-a-stall.md. */
 @Tag("slow")
@@ -44,14 +46,29 @@ class ShortStallTest {
 
     @Test
     void earlierRateIsAdmittedSoonAfterAStallOfAllExecutors() {
+        assertEarlierRateAfter(script -> {
+            setExecutorsStalled(script, true);
+            script.scheduler.schedule(3 * SECOND, () -> setExecutorsStalled(script, false));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/executor-stalls.md", withExceptions = AssertionError.class)
+    void earlierRateIsAdmittedSoonAfterASlowdownOfAllExecutors() {
+        assertEarlierRateAfter(script -> {
+            setExecutorCapacity(script, 300);
+            script.scheduler.schedule(SECOND, () -> setExecutorCapacity(script, 6_000));
+        });
+    }
+
+    private static void assertEarlierRateAfter(Consumer<LoadedCluster> startFault) {
         LoadedCluster.runScript(script -> {
             script.stopRetries();
             setExecutorCapacity(script, 6_000);
             script.runLoad(ALL, 3_000, 10, 6 * SECOND);
             long startMicros = script.scheduler.getTime();
 
-            setExecutorsStalled(script, true);
-            script.scheduler.schedule(3 * SECOND, () -> setExecutorsStalled(script, false));
+            startFault.accept(script);
             script.runLoad(ALL, 3_000, 10, 7 * SECOND);
             script.scheduler.advanceTime(3 * SECOND);
 
