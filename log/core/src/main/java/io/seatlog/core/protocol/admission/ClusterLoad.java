@@ -34,6 +34,7 @@ public final class ClusterLoad {
     private long queueingMicros;
     private long weightedMicros;
     private boolean isAheadOfLaggard;
+    private long laggingUntil;
     private long syncDelayMicros;
     private long syncDelayUpdatedAt;
     private long linksSaturatedUntil;
@@ -154,7 +155,12 @@ public final class ClusterLoad {
         }
         queueingMicros = Math.min(longest.queueingMicros(), queueingMicros + elapsedMicros);
         weightedMicros = Math.min(longest.weightedMicros(), weightedMicros + elapsedMicros);
-        isAheadOfLaggard = longest.queueingMicros() > Timeouts.MAX_QUEUE_DELAY
+        // In an overload of all executors, the first to end its backlog still has the others' reports of theirs.
+        if (ownDelay.queueingMicros() > Timeouts.MAX_QUEUE_DELAY / 2) {
+            laggingUntil = clock.getMonotonicMicros() + 2 * Timeouts.REQUEST_DEADLINE;
+        }
+        isAheadOfLaggard = clock.getMonotonicMicros() >= laggingUntil
+                && longest.queueingMicros() > Timeouts.MAX_QUEUE_DELAY
                 && longest.isAtExecutor()
                 && ownDelay.weightedMicros() < Timeouts.TARGET_QUEUE_DELAY
                 && !hasSaturatedLinks();
