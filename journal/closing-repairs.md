@@ -50,6 +50,19 @@ On 32 cores of an AMD EPYC, alternating three times. Each run of 8 s starts with
 
 The host withheld more CPU time from the runs before, so the third pair is the fairest.
 
+Alternating with 0.4.0, **the target of no worse a p99 is still missed, by about 1 ms at 1% loss and 3 ms at 5%**:
+
+| Loss | Version | p99, ms | Median of the seconds' p99, ms |
+|---|---|---|---|
+| None | 0.4.0 | 214.3, 214.8, 214.4 | 210.8, 210.4, 210.2 |
+| | Now | 214.3, 214.5, 215.2 | 212.0, 212.1, 211.8 |
+| 1% | 0.4.0 | 212.7, 212.1, 213.9 | 211.2, 210.6, 210.6 |
+| | Now | 214.7, 214.0, 214.0 | 213.4, 212.7, 213.0 |
+| 5% | 0.4.0 | 216.4, 215.4, 214.9 | 211.6, 210.0, 210.8 |
+| | Now | 216.8, 218.1, 219.9 | 213.4, 213.2, 214.0 |
+
+Of the steady difference, 1.5 ms exist without loss too: they are the turns. Halving the turns on a lossy link should remove that, for about 15% more CPU time. It was not built.
+
 ## What remains, and what failed
 
 - The sender learns of the first loss after one round trip. Until then it repairs as on a clean path, which shows in the p99 of a run of a few seconds. Closing every burst would add 1 to 2% of CPU time, by estimate.

@@ -31,6 +31,9 @@ Three replicas of one member each ran at the same time on four cores, at 6,000 c
 
 Two replicas at 8,000/s gave 38.1, 39.1 and 38.2 before, and 32.9, 34.3 and 33.7 with both.
 
+On 32 cores of an AMD EPYC, two runs of 12 s at 400,000/s on 19,500 connections then refused nothing; the earlier version was not run beside them. The p99 was 1,246 and 837 ms, and in the best second 733 and 359 ms.
+The voters took 18.7 and 17.7 cores, and the generator 9.8 and 10.0. A command took the event loops 26 and 30 µs, and the collectors 8 and 3.
+
 ## What stands in the way
 
 The target of 400,000/s with a p99 of 230 ms needs idle cores, and so about a third less time per command in the voters and the generator together. The kernel and Netty are 70% of a loop, and no function there has over 4%:

@@ -39,6 +39,9 @@ Shares are of one replica's profile, before and after.
 
 All kept changes together, on 32 cores of the EPYC, alternating: 5.83, 5.69 and 5.39 cores before, and 5.22, 5.00 and 5.01 after. The host withheld more from the runs before, and the profile explains only 2%, so most of that difference is not ours.
 
+The final code, alternating with 0.4.0 in another hour, took 4.73, 4.87 and 4.54 cores against 11.84, 11.78 and 12.07: 0.40 times, where the target is 0.38. That is 0.85 cores per replica without the feed, and 1.7 times the floor.
+Three pauses of 4 s had slowest answers of 435, 410 and 411 ms, and four on the Xeon 402 to 409 ms. The one earlier answer after 566 ms did not recur, and was never traced.
+
 ## What stands in the way
 
 **The machine matters more than the code that is left.** The same work took these cores:
@@ -59,6 +62,8 @@ The collector takes only 4%, so we stopped.
 
 **The highest rate.** At 1,200,000/s the Xeon took 7.6 cores, or 1.27 µs per command and replica, against an estimated floor of 0.7 with the fixed cost. Each further command takes 0.75 µs, so 4,000,000/s would need about 18 cores there,
 beside the generator and the checker. The executor and its helpers have 38%, the transport 21%, the feed 12%, the front end and the collector 9% each. The first limit remains the shared disk: 46 bytes per command and replica are 920 MB/s, twice [what it sustains](throughput.md#the-disk).
+
+One run of 12 s at 2,500,000/s on the EPYC refused nothing, on 20 cores for the replicas. Its p99 was 884 ms, and 236 to 287 ms in each second after the fifth. That is too short for the disk's throttling.
 
 **With events and carts** at 150,000/s, a command allocates 1,470 bytes: 33% in the executor, and 28% in the front end's protobuf messages. The collector takes 10%, and the front end's work per command 6%.
 With 500 million seats at 600,000/s, a major collection of 0.9 s ran every 4 s, since only about 1 GB is free below the soft limit. More heap would be the cure, at the cost of the memory target.
