@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class SweepTest {
@@ -63,6 +64,14 @@ class SweepTest {
         assertThat(Sweep.runSeeds(seed, 1, PlantedBug.NONE, 1, 1).getFailures())
                 .map(Simulation.Result::describeOutcome)
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "With half of a bare quorum's clocks slow, a replica steps back to the stored time",
+            withExceptions = AssertionError.class)
+    void clusterTimeStaysCurrentBesideTwoSlowClocks() {
+        formerlyFailingSeedPasses(45_028_941);
     }
 
     @Test
