@@ -52,3 +52,6 @@ The priority stays, since it spares most pauses. The first column is from an ear
 
 The first throttle measured only the time since a block was sent. Flow control keeps at most 8 MiB in transit, which is 150 to 260 ms, so a reader that was 5.7 s behind released its reads and gained only 0.07 s per second.
 A block now states the source's backlog. After a pause of 4 s on 3 saturated cores, in alternating runs, the reader gained 0.27 and 0.39 s per second without that, and 0.49 and 0.68 with it.
+
+The throttle costs single reads nothing that three alternating runs can show. With 8 cores, HTTP and the same soft heap limit, the reader served 408,000, 424,000 and 492,000 reads/s before, and 431,000, 435,000 and 433,000 after.
+[On separate machines](feed-and-reader-targets.md), both fixes together still missed 1 s on four of ten readers. The choice of the source was not measured alone.
