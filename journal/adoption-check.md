@@ -38,3 +38,9 @@ The catalog's lanes, `BatchScheduler`, the readers' lock-free reads and the chec
 
 Every later change of product code was read as it was added. One changed an answer: the shortcut for repeated POSTs dropped two headers, so that a body of another format got 400 instead of 415.
 `RepeatedPostTest` failed with it, and it is fixed. `CatalogLanesTest` passed 40 seeds on ce29d65a, with the fast path.
+An exemption for unresolved retries refused those of HTTP clients, which cannot mark them; `LaggingQuorumTest` failed with that, and it is fixed too. Of the changed tests, only the replacement in `ShortStallTest` was less strict, so [the original](executor-stalls.md) is back.
+
+## On 7a62c8a1, with the final product code
+
+The demo in a fresh clone passed without a refusal. The archive ran outside the checkout. The corrected steps from dc55aab kept the sales, holds, request IDs, token and feed cursor,
+and the later steps of the table gave the same results. The upgrades from 9333c9f and d081118 kept the sales, holds and request IDs. The tutorial and the clients' installation were not repeated.
