@@ -100,8 +100,39 @@ All later machines had a Zen 4, with overlapped loads of 20 to 48 ns instead of 
 | "Update the figures of CPU time and packet loss" | 25,000/s | All | 209, 241; the best second 217 | 0.0 to 1.4 |
 | "Send every catalog operation in the warm-up" | 100,000/s | All | 217, 345 | 0.3 to 2.9 |
 | The same | 600,000/s | 512,000 | 626, 1,425 | 0.2 to 1.4, and 2.9 on the load machine |
+| "Update the figures of CPU time and packet loss" | `--even` | 362,000 | 799, 1,446 | 0.1 to 1.8 |
 
 **No rate held a p99 of 220 ms** on any of these machines. At 25,000/s, Sydney's two syncs took 20 ms for its slowest 1%, against 1.4 ms in Sao Paulo, whose host withheld nothing.
 
 **A power loss with every file on the lossy file system,** on 50,000 events at 600,000/s offered, lost nothing: 14,141,163 commands, five final states and 8,096,341 changes of the feed were as in the model.
 Three voters served 22 s after it. The other two were 20 s behind before it, with over 3.9 cores of steal, and served after 119 and 146 s. One logged a `RejectedExecutionException` of Netty as an error during its warm-up.
+
+### A restart at the peak, and the rebuild
+
+| Run | Last commit | Result | Check |
+|---|---|---|---|
+| Frankfurt is killed after 23 s of 600,000/s, and starts 10 s later | "Update the figures of CPU time and packet loss" | Restored after 39 s, and **served after 111 s, when the load had ended** (aim: 30). 390,000/s executed, the slowest answer took 2.8 s, and no outcome was unknown. Steal 0.4 to 3.1 | Clean: 55,176,724 commands, five final states |
+| `--scenario rebuild` for 480 s over a real limit of 400 Mbit/s. Sao Paulo is wiped and killed again 19 s later, and Virginia is killed for 10 s | "Record a run of the independent check with overlapping faults" | Sao Paulo **voted after 397 s and served after 464 s** (aim: 600), all under load. Virginia served 60 s after its start. The peak executed 281,000/s with the rest refused; no other command was. The slowest answer took 2.5 s. Steal 0.6 to 3.1 | Clean: 70,225,688 commands, five final states |
+
+The transfer fetched 5.6 GB in all, at 5 to 18 MB/s during the peak and up to 30 afterwards, while its host withheld 2.7 cores. No baseline was run: with this steal, the p99 varies by far more than the 10% that it would test.
+
+## The whole target on the final code
+
+The voters had the code of "Treat earlier request IDs as unresolved beside a lagging executor", which one more fix of admission followed. The readers were on the rebuild's commit. The method is that of the first run, on the busier hosts.
+
+| Target | Measured | |
+|---|---|---|
+| 600,000 commands/s | 481,000/s in the 90 s before the power loss | **Missed** |
+| p99 of at most 220 ms | 1,542 ms; 1,026 in the median second | **Missed** |
+| 2,000,000 reads/s on 20,000 connections | 1,670,000/s. Eight readers served 184,000 to 202,000/s; two paused their reads to keep following, one with 3.9 cores of steal | **Missed** |
+| At most 1 s old | p99 0.7 to 1.4 s on nine readers, under 1 s on six. The starved one was up to 23 s behind, and refused | **Missed** |
+| The feed has every change | All 28,170,919, once and in order; p50 lag 259 ms | Met |
+| A power loss loses nothing | Clean: 44,156,972 commands, 13,229 maps and four final states, since Sao Paulo had not started when the load ended. 649,036 outcomes were unknown | Met, on four |
+| A restarted replica serves within 30 s | **The cluster served 199 s after the power loss** | **Missed** |
+
+**One laggard prolonged the outage of all.** Frankfurt and Sao Paulo were up to 9 and 36 s behind before the power loss, with 1.9 and 3.5 cores of steal. Their logs exceeded the 1,703 MiB that a start may keep on the heap,
+so each restored its state, executed its log and saved a checkpoint before it opened its ports. That took 131 and 166 s. The other three had restored theirs 33 s after the loss, but without markers the rejoin needs all five.
+A replica could answer the rejoin from its log alone; that is not built. All ten readers followed again unaided, without a new backup.
+
+**Single reads,** saturated and without commands, reached 44,000 to 174,000/s per reader, and 1,231,000/s in all. The reader had five cores, and wrk the other three with 256 connections.
+A read took 21 to 30 µs of the event loops, 45% of it in the kernel; the three slowest machines had over 2.2 cores of steal.
