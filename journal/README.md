@@ -263,3 +263,4 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Wrong credentials gave the exit code of an outage](wrong-credentials-exit-with-4.md)
 - [A wrong replica outvotes the correct ones](wrong-replica-outvotes-correct-ones.md)
 - [A wrong `seat_count` gave an unreadable error, and blocked the corrected start](wrong-seat-count.md)
+- [A false violation of the real-time order](false-order-violation.md)

@@ -1,12 +1,24 @@
 package io.seatlog.bench.load;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** The monotonic time of a run, as offsets from its start. */
 public record RunClock(long startNanos, long startUnixMillis) {
+    private static final long MAX_READING_NANOS = 20_000;
+
+    /** Starts exactly at {@code startUnixMillis}, since the checker compares offsets with the request IDs of other generators. */
     public static RunClock startAfter(Duration delay) {
-        return new RunClock(System.nanoTime() + delay.toNanos(), System.currentTimeMillis() + delay.toMillis());
+        long nowNanos;
+        Instant now;
+        do {
+            nowNanos = System.nanoTime();
+            now = Instant.now();
+        } while (System.nanoTime() - nowNanos > MAX_READING_NANOS);
+        Instant start = now.plus(delay).truncatedTo(ChronoUnit.MILLIS);
+        return new RunClock(nowNanos + Duration.between(now, start).toNanos(), start.toEpochMilli());
     }
 
     public long getOffsetMicros() {
