@@ -2,6 +2,22 @@
 
 Every run of `bench --scenario` in the last work on 0.5.0, each once. Every history was clean. The requirements are meant for 32 cores.
 
+## An idle machine, commit b6afd1d9
+
+This is the last product code of 0.5.0. AMD EPYC with 32 virtual cores, which two or three runs shared where a row has fewer.
+
+| Scenario | Cores | Slowest answer, ms | Result |
+|---|---|---|---|
+| `overload` | 32 | 3,440 | **Failed:** the slowest refusal took 2,670 ms, against 2,500. Its other requirements were met. Not traced, and not repeated |
+| `kill-two`, `many-connections` | 32 | 580, 454 | Passed |
+| `recovery-storm-unbatched`, `recovery-storm-acknowledged` | 32 | 2,878, 2,757 | Passed |
+| `two-down`, `cut-link`, `packet-loss`, `partition` | 11 | 1,089, 1,398, 1,253, 1,357 | Passed |
+| `flapping`, `slow-disk`, `link-chain` | 11 | 1,011, 1,949, 975 | Passed |
+| `one-way-cuts`, `star` | 10 | 1,969, 1,300 | Passed |
+| `clock-offset` | 10 | 3,732 | **Failed:** 165,124 refusals in the first 9 s, before any fault |
+| `non-reading-client` | 11 | 3,020 | **Failed:** 413,713 refusals, from the ninth second |
+| `kill-during-recovery` | 10 | 4,136 | **Failed:** 1,005,960 refusals, before the kills and after the restarts |
+
 ## An idle machine, commit d1d7c0f8
 
 AMD EPYC with 32 virtual cores, of which the host stole up to a tenth.
