@@ -4,7 +4,7 @@ Every run of `bench --scenario` in the last work on 0.5.0, each once. Every hist
 
 ## An idle machine, commit b6afd1d9
 
-This is the last product code of 0.5.0. AMD EPYC with 32 virtual cores, which two or three runs shared where a row has fewer.
+It lacks the last fix of 0.5.0, which concerns admission in an overload. AMD EPYC with 32 virtual cores, which two or three runs shared where a row has fewer.
 
 | Scenario | Cores | Slowest answer, ms | Result |
 |---|---|---|---|
