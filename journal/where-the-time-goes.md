@@ -144,6 +144,46 @@ Its host withheld 1.2 to 2.6 cores. With an emulated limit, [the rebuild](full-s
 - **Steal varies more than the changes do.** Three runs of successive commits executed 580,000, 523,000 and 559,000/s, so the postponed images and the fourth lane show no gain here. Only dedicated machines can resolve that.
 - **The model checks 280,000 to 350,000 commands/s,** and takes two cores with its garbage. The generator's own p99 delay was 1.8 ms, so it is not the limit.
 
+## The third table
+
+On "Exempt no retries at a replica that has just had a backlog itself", at 600,000 commands/s for 90 s, without readers. These machines had a Zen 4 on [busy hosts](whole-target.md#on-busier-hosts), so the table shows no gain or loss against the second.
+All 50,324,559 commands were checked. **The target of 220 ms without a refusal is missed.** [Another entry](whole-target.md) has the runs with readers, faults and an even spread.
+
+| Job or phase | Limit, and how it is counted | Measured | Why the last were last |
+|---|---|---|---|
+| **Command, ms: typical, slowest 1%** | | | |
+| Client, network, front end | 2: the round trip to the voter | 25, from the medians | |
+| Admission and batching | 0 | 141, 314 | With Sao Paulo behind, the slower of the other four set the rate |
+| Proposal's sync | 0.5 | 2.7, 107 | Tokyo, with 1.2 cores of steal: 401 for its slowest |
+| Quorum | 115 to 200, by region | 184, 190; by region 12 to 46 above the limit | Virginia, whose second nearest peer is Sao Paulo |
+| Commit's sync | 0.5 | 2.7, 61 | Tokyo |
+| Announcements and dependencies | 0 in the three far regions | 16, 28; there at most 1.1 | Virginia and Tokyo wait 26 and 24 ms |
+| Executor's queue | 0 | 35, 276 | Sao Paulo, whose host withheld 4.5 cores: it stopped serving after 3 s, and its clients moved. Frankfurt did so for 17 s |
+| Execution | 0.2, as above | 39, 274 | The same |
+| Reply | 0 | 0.4, 0.9 | |
+| **At the client: p50, p99** | **203** | **445, 1,142** | |
+| **Executed per second** | 2,000,000 on one thread: an estimated 20 overlapped cache misses of 25 ns | **552,000**, with 7.9% refused | The executor takes 1.2 to 1.3 µs per command, and its lanes 1.4 more |
+| **Machines, s: half, last** | | | |
+| Loading 100,000,000 carts, on an earlier commit | 50: 0.5 µs per cart | 305 | Not traced; one executor thread in the earlier runs |
+| Restart of all five, idle: files read | 1, as above | 5, 7 | |
+| The same: state restored | 5, as above | 23, 30 | Sydney, not traced |
+| **Cores of 8 per voter, range; then Sao Paulo** | | | |
+| Computing: user time | | 3.2 to 3.7; 1.5 | Executor 0.64 to 0.70, lanes 0.75 to 0.79, helpers 0.34 to 0.40, front end 0.3 to 0.7, collector 0.35 to 0.45, feed 0.25 to 0.3, all with system time |
+| Sending: transport thread, tunnel and interrupts | | 1.1 to 1.3; 0.6 | 36 to 42 MB/s received |
+| Disk: I/O wait | | 0.2; 0.2 | 60 to 65 MB/s |
+| Waiting for the host: steal | | 0.1 to 1.2; 4.5 | |
+| Idle | | 1.8 to 2.8; 0.9 | The lanes still wait 0.3 to 0.5 cores for a vCPU |
+
+The RSS reached 15.8 to 16.9 GiB, probably with the log that the others kept for Sao Paulo; without a laggard it was 15.1 to 15.3.
+
+### What stands in the way now
+
+- **The hosts.** Each window of the executor waits for its lanes to wake, and on these hosts a wake-up can take milliseconds. [One benchmark](whole-target.md#a-question-for-one-amd-machine) took 511 or 981 ns per command, depending on the steal alone.
+  Even 25,000 commands/s had a p99 of 241 ms. **Whether dedicated machines hold the target was not measured.**
+- **Little headroom.** The executor is two thirds busy at this rate, so a voter that loses a core or two falls behind. On the quietest hosts, the best seconds at 600,000/s still had a p99 of 233 to 235 ms.
+- **Readers load the healthy voters.** They leave a slow voter, so three voters sent 110 to 135 MB/s each. The same machines executed 455,000 and 481,000/s with readers, against 552,000 here; these are single runs with different steal.
+- **The model checks 230,000 commands/s during the load,** so the check ended two minutes after it. The generator's own p99 delay was 2.9 ms.
+
 ## Procedure
 
 1. Run `seatlog configure` with the five addresses, and set `catalog_seats = 500300000` and `startup_history = "on"`. Set the round trips between the regions, and `net.ipv4.tcp_congestion_control=cubic`.
@@ -153,10 +193,12 @@ Its host withheld 1.2 to 2.6 cores. With an emulated limit, [the rebuild](full-s
 5. After `seatlog status --wait 3m`, repeat step 3 with `--duration 120s --histories 1 --json` instead of `--load-only`. For readers, add `--read-rate 5000 --reader-addresses HOST,...`, and run `bin/load-readers`.
    The check ends about 80 s after the load, with up to 2 GB of temporary files.
 6. For the rebuild, use `--scenario rebuild` with a fault file that has only its header, and apply the faults on the machines. For a power loss, use `--histories 2`.
+7. [The whole target](whole-target.md#method) adds `--feed`, and `RATE` for `bin/load-readers`.
 
 Pitfalls:
 
 - Copies of running voters, even idle ones, are rolled back against each other, and four of five then rightly refuse to vote. So does a new cluster that meets a running voter with the same `cluster_id`.
+- Let the load outlast the restarts: `bench` compares no final state of a voter whose ports are closed when the load ends.
 - Record the steal of every machine. It was under 0.1 cores in a probe, and 4.3 on the same machine half an hour later.
 - These hosts back memory at the first touch and take freed memory back. `-XX:+AlwaysPreTouch` adds 30 to 100 s to a start. The voters had it, except in the first table's restart and from the second table on.
 - The first allocation sample of each thread in a flight recording carries all that the thread has ever allocated. That made the feed's index look like 58% of the allocation.

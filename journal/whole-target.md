@@ -92,7 +92,7 @@ and 981 ns on the one with 20 s, while the lanes did equal work. [Prefetching in
 
 ## On busier hosts
 
-All later machines had a Zen 4, with overlapped loads of 20 to 48 ns instead of 9 to 19, and their hosts withheld up to 4.7 of the 8 cores. The steal moved among the machines by the minute, so replacing one did not help.
+All later machines had a Zen 4, with overlapped loads of 20 to 48 ns instead of 9 to 19, and their hosts withheld up to 5.1 of the 8 cores. The steal moved among the machines by the minute, so replacing one did not help.
 **These runs cannot be compared with those above.** `bench` had `-Xms10g -XX:+AlwaysPreTouch` at the peak. Every check was clean and complete.
 
 | Last commit | Offered, for 60 s | Executed per second | p50, p99, ms | Steal by voter, cores |
@@ -101,6 +101,8 @@ All later machines had a Zen 4, with overlapped loads of 20 to 48 ns instead of 
 | "Send every catalog operation in the warm-up" | 100,000/s | All | 217, 345 | 0.3 to 2.9 |
 | The same | 600,000/s | 512,000 | 626, 1,425 | 0.2 to 1.4, and 2.9 on the load machine |
 | "Update the figures of CPU time and packet loss" | `--even` | 362,000 | 799, 1,446 | 0.1 to 1.8 |
+| "Treat earlier request IDs as unresolved beside a lagging executor", on the second set | `--even` | 216,000 | 801, 1,772 | 1.3 to 3.9 |
+| The same | 600,000/s, for 120 s | 123,000 | 937, 2,126 | 0.8 on one, 4.2 to 5.1 on four |
 
 **No rate held a p99 of 220 ms** on any of these machines. At 25,000/s, Sydney's two syncs took 20 ms for its slowest 1%, against 1.4 ms in Sao Paulo, whose host withheld nothing.
 
@@ -120,17 +122,24 @@ The transfer fetched 5.6 GB in all, at 5 to 18 MB/s during the peak and up to 30
 
 The voters had the code of "Treat earlier request IDs as unresolved beside a lagging executor", which one more fix of admission followed. The readers were on the rebuild's commit. The method is that of the first run, on the busier hosts.
 
-| Target | Measured | |
-|---|---|---|
-| 600,000 commands/s | 481,000/s in the 90 s before the power loss | **Missed** |
-| p99 of at most 220 ms | 1,542 ms; 1,026 in the median second | **Missed** |
-| 2,000,000 reads/s on 20,000 connections | 1,670,000/s. Eight readers served 184,000 to 202,000/s; two paused their reads to keep following, one with 3.9 cores of steal | **Missed** |
-| At most 1 s old | p99 0.7 to 1.4 s on nine readers, under 1 s on six. The starved one was up to 23 s behind, and refused | **Missed** |
-| The feed has every change | All 28,170,919, once and in order; p50 lag 259 ms | Met |
-| A power loss loses nothing | Clean: 44,156,972 commands, 13,229 maps and four final states, since Sao Paulo had not started when the load ended. 649,036 outcomes were unknown | Met, on four |
-| A restarted replica serves within 30 s | **The cluster served 199 s after the power loss** | **Missed** |
+The second run repeats the first with a longer load, because that one compared only four final states. Rates and ages are those before the power loss.
 
-**One laggard prolonged the outage of all.** Frankfurt and Sao Paulo were up to 9 and 36 s behind before the power loss, with 1.9 and 3.5 cores of steal. Their logs exceeded the 1,703 MiB that a start may keep on the heap,
+| Target | Power loss after 90 of 190 s | After 60 of 220 s | |
+|---|---|---|---|
+| Steal by voter, cores | 0.4 to 3.5 | 0.4 to 3.7 | |
+| 600,000 commands/s | 481,000 | 455,000; afterwards 481,000, on three voters | **Missed** |
+| p99 of at most 220 ms | 1,542 | 1,185, in the whole run | **Missed** |
+| 2,000,000 reads/s on 20,000 connections | 1,670,000; eight readers served 184,000 to 202,000/s | 1,510,000; eight served 144,000 to 205,000/s | **Missed** |
+| At most 1 s old: p99 by reader | 0.7 to 1.4 s on nine, under 1 s on six | 0.7 to 2.1 s on eight, under 1 s on four | **Missed** |
+| The feed has every change, once and in order | All 28,170,919; p50 lag 259 ms | All 55,207,883; 230 ms | Met |
+| A power loss loses nothing | Clean: 44,156,972 commands, 13,229 maps, and four final states, since Sao Paulo had not started when the load ended | Clean and complete: 86,611,138 commands, 19,301 maps, five final states | Met |
+| Unknown outcomes; the slowest answer | 649,036; 9.5 s | 277,468; 9.5 s | No quorum was up |
+| Serving within 30 s of the power loss | **199 s** | 33 to 36 s for three voters. The other two needed a peer's checkpoint, and served after 200 and 233 s, when the load had ended | **Missed** |
+
+The slower readers paused their reads to keep following. Those with 3.4 to 4.1 cores of steal, one in the first run and two in the second, fell 12 s or more behind all the same, and refused their reads.
+One was still 53 s behind half a minute after the second load. In that run, the two laggards' feeds also ran out of space on the 8 GiB after the load, which they reported.
+
+**In the first run, the laggards prolonged the outage of all.** Frankfurt and Sao Paulo were up to 9 and 36 s behind before the power loss, with 1.9 and 3.5 cores of steal. Their logs exceeded the 1,703 MiB that a start may keep on the heap,
 so each restored its state, executed its log and saved a checkpoint before it opened its ports. That took 131 and 166 s. The other three had restored theirs 33 s after the loss, but without markers the rejoin needs all five.
 A replica could answer the rejoin from its log alone; that is not built. All ten readers followed again unaided, without a new backup.
 
