@@ -80,6 +80,9 @@ Only the delays and the packet loss use the product's emulation:
 | 13 | c2e9e213 | Shared | 12,000 | tokens, restore, upgrade, replace, backup, clock-behind, power-all, cut-star, power-three, clock-start, reader-power | 344,224 | 661,291 | 2.6 s | 0.5 s | Passed |
 | 14 | c2e9e213 | Own | 40,000 | disk-slow, capacity, overlap, partition-all, partition-moving, disk-hung, loss, clock-and-kill, clock-start, power-one, corrupt-source | 761,005 | 1,276,912 | 4.6 s | 0.5 s | **192 late answers of a reader.** Incomplete: the time limit ended the copy of a damaged feed, and its ownership queries. The rest passed |
 | 15 | e2080ac2 | Shared | 20,000 | kill-long, overlap, partition-power-all, pause-long, reader-cut, pause-one, clock-all, kill-in-catch-up, power-all, cut-star, wipe-two, pause-two, power-all-wipe-two, cut-one-way | 496,308 | 1,141,558 | 6.4 s | 1.1 s | Passed |
+| 16 | 2ea07d92 | Shared | 20,000 | pause-one, power-all, disk-slow, reader-minority, kill-two, corrupt-source, pause-two, kill-all, clock-all, power-two, rollback, overlap, clock-ahead, power-three, reader-power, power-all-slow-disks | 385,916 | 1,042,107 | 7.5 s | 2.1 s | Passed |
+| 17 | b6afd1d9 | Own | 40,000 | power-two, power-all, power-three, power-all-wipe-two, clock-power-all, clock-start, disk-full, disk-error, corrupt-log, corrupt-checkpoint, rollback | 634,636 | 1,754,618 | 9.0 s | 1.2 s | **656 late commands** after three power losses of all five, and 105 late answers of a reader. The clients were short of CPU time then. No wrong answer |
+| 18 | b21d1577 | Own | 40,000 | kill-two, pause-one, pause-two, flapping, partition-one, partition-two, partition-all, partition-moving, cut-outbound, cut-inbound, cut-one-way, cut-star, loss, clock-ahead, clock-behind, clock-all, disk-slow, disk-hung, disk-slow-all, reader-cut, reader-minority, reader-power, reader-pause, backup, tokens | 927,439 | 1,559,884 | 5.8 s | 0.3 s | **Three late commands,** two in kill-two and one in disk-slow. **1,127 late answers of a reader,** and 2,181 of voters before the first fault. No wrong answer |
 
 ### Errors of the checker
 
