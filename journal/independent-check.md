@@ -6,14 +6,22 @@ That checker uses only the manual, the `.proto` files and the OpenAPI file, and 
 
 ## Result
 
-**No run had a wrong answer, a lost command or a seat that was sold twice.** Two bounds on time were exceeded:
+**No run had a wrong answer, a lost command or a seat that was sold twice,** apart from the control run without fsync. Runs 18 and later are on the final code, b21d1577.
 
-- **Two slow disks.** With 300 ms more per fsync on one replica and 1,000 ms on another, the three healthy replicas refused about 60% of the attempts
-  until the fault ended. Four commands took 5.3 to 5.7 s: the replica at 300 ms answered `OUTCOME_UNKNOWN`, and the others refused the hedges (run 3).
-  After changes to admission, three repetitions took at most 4.6 s, with fewer refusals, but the median still reached 1.3 s (run 14).
-- **A reader that had just started** answered some commands after 3.5 to 8.7 s instead of within 3 s. All processes were compiling, and the cores were saturated (runs 4, 7, 10 and 14).
+**The bounds on time did not always hold.** The 12 cores carried five voters, two readers, `bench` and the clients, and were saturated whenever several JVMs had just started.
 
-A replica finds damage in its feed only when it reads that block. It then answers `UNAVAILABLE` once, and copies the block from a peer, which takes about 1 s per block (runs 8 and 14).
+| Situation | On the final code | Earlier |
+|---|---|---|
+| The first seconds after all voters have started, also after a power loss | 559 commands took up to 8.7 s (run 19). Single attempts at voters took up to 9.6 s (run 18) | Up to 4.6 s; 9.0 s with starved clients (run 17) |
+| Two voters restart | Three commands took up to 5.8 s (runs 18 and 19) | Up to 4.5 s |
+| Two slow disks, with 300 and 1,000 ms more per fsync | One command took 5.1 s, and 1% were refused (run 18) | Four took up to 5.7 s, and the healthy replicas refused about 60% of the attempts (run 3) |
+| A reader has just started | Up to 1,127 answers per run took over 3.5 s, against the documented 3 s | Up to 276, and 8.7 s |
+
+In the late commands that were inspected, most attempts were refused promptly. The client could not report a refusal, because an attempt was unknown or still open: it keeps hedging meanwhile.
+From run 18 on, the clients had a higher priority than the servers and sent more, so the two columns are not comparable. No run shows whether the delays remain with enough cores.
+Pauses, partitions, one-way cuts, packet loss, steps of clocks, and a full, frozen, failed or damaged disk stayed within 3.0 s on the final code.
+
+A replica finds damage in its feed only when it reads that block. It then answers `UNAVAILABLE`, and copies the block from a peer, which takes about 1 s per block (runs 8 and 14).
 
 ## Promises
 
@@ -41,7 +49,7 @@ A replica finds damage in its feed only when it reads that block. It then answer
 
 Five voters with the five-region delays and two readers run as processes, with TLS. Three clients send about 2,500 commands/s over HTTP, unary gRPC and batched gRPC.
 Half of the items are on one event, and the rest follow Zipf's law on 160 others; 240 numbered seats are contended too. `bench --workload platform` runs beside them on other events.
-At 40,000 commands/s, the lanes' helper threads used 11 to 16 s of CPU time per run.
+At 40,000 commands/s, the lanes' helper threads used 9 to 52 s of CPU time per run.
 
 Only the delays and the packet loss use the product's emulation:
 
@@ -60,7 +68,7 @@ Only the delays and the packet loss use the product's emulation:
 
 ## Runs
 
-"Own" is 12 cores for all processes, and only those runs judge the times. "Shared" is 16 cores at load averages of 100 to 130.
+"Own" is 12 cores for all processes, and only those runs judge the times. "Shared" is 16 cores at load averages of 70 to 150.
 "Load" is the rate of `bench`. "Slowest" is the slowest command while at most two voters were faulty, and "stall" the longest delay of a timer in a client.
 
 | Run | Commit | Cores | Load | Faults | Commands | Attempts | Slowest | Stall | Outcome |
@@ -83,10 +91,11 @@ Only the delays and the packet loss use the product's emulation:
 | 16 | 2ea07d92 | Shared | 20,000 | pause-one, power-all, disk-slow, reader-minority, kill-two, corrupt-source, pause-two, kill-all, clock-all, power-two, rollback, overlap, clock-ahead, power-three, reader-power, power-all-slow-disks | 385,916 | 1,042,107 | 7.5 s | 2.1 s | Passed |
 | 17 | b6afd1d9 | Own | 40,000 | power-two, power-all, power-three, power-all-wipe-two, clock-power-all, clock-start, disk-full, disk-error, corrupt-log, corrupt-checkpoint, rollback | 634,636 | 1,754,618 | 9.0 s | 1.2 s | **656 late commands** after three power losses of all five, and 105 late answers of a reader. The clients were short of CPU time then. No wrong answer |
 | 18 | b21d1577 | Own | 40,000 | kill-two, pause-one, pause-two, flapping, partition-one, partition-two, partition-all, partition-moving, cut-outbound, cut-inbound, cut-one-way, cut-star, loss, clock-ahead, clock-behind, clock-all, disk-slow, disk-hung, disk-slow-all, reader-cut, reader-minority, reader-power, reader-pause, backup, tokens | 927,439 | 1,559,884 | 5.8 s | 0.3 s | **Three late commands,** two in kill-two and one in disk-slow. **1,127 late answers of a reader,** and 2,181 of voters before the first fault. No wrong answer |
+| 19 | b21d1577 | Own | 40,000 | power-two, power-all, power-three, power-all-wipe-two, clock-power-all, clock-start, disk-full, disk-error, corrupt-log, corrupt-checkpoint, rollback, partition-power-all | 986,297 | 4,013,512 | 8.7 s | 0.1 s | **560 late commands:** 114 before the first fault, one in power-two, and 445 after power losses of all five. 61 late attempts at voters, and 132 at a reader. No wrong answer |
 
 ### Errors of the checker
 
-Each first appeared as a violation.
+Each first appeared as a violation or a late answer.
 
 - Run 2: it expected `CART_NOT_FOUND` for an unknown cart, where the manual also permits `NOT_HELD` and `NOT_PURCHASED`. It did not expect `ALREADY_PURCHASED` for a release or extension, or `EVENT_ARCHIVED` for an exchange's new event.
 - Run 3: it took a cart's state from the first row of an export, but the scanned items of a refunded cart stay `SOLD`.
@@ -97,6 +106,8 @@ Each first appeared as a violation.
 - Run 11: two overlapping partitions left a routing rule behind, so a later one was not applied, and its "minority" acknowledged 91 commands.
 - Run 13: it dropped expired holds of general admission before it had compared three reads of a cancelled event.
 - Run 15: one client's gRPC channel to one replica got no response for 4 minutes, also across that replica's restarts. The client now replaces a channel that stays connecting.
+- Run 17: the clients' event loops stalled for about half of the time after the restarts, so its times include their own queues. It also ignored an answer to a duplicate attempt when timing a command.
+  Later runs raise the clients' priority and merge their batches. The limits are unchanged. A second run on that commit was stopped unchecked after 90 s, when b21d1577 replaced it.
 
 ## Not covered
 
