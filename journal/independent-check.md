@@ -12,10 +12,10 @@ That checker uses only the manual, the `.proto` files and the OpenAPI file, and 
 
 | Situation | On the final code | Earlier |
 |---|---|---|
-| The first seconds after all voters have started, also after a power loss | 559 commands took up to 8.7 s (run 19). Single attempts at voters took up to 9.6 s (run 18) | Up to 4.6 s; 9.0 s with starved clients (run 17) |
+| The first seconds after all voters have started, also after a power loss | 565 commands took up to 8.7 s (runs 19 and 20). Single attempts at voters took up to 9.6 s (run 18) | Up to 4.6 s; 9.0 s with starved clients (run 17) |
 | Two voters restart | Three commands took up to 5.8 s (runs 18 and 19) | Up to 4.5 s |
 | Two slow disks, with 300 and 1,000 ms more per fsync | One command took 5.1 s, and 1% were refused (run 18) | Four took up to 5.7 s, and the healthy replicas refused about 60% of the attempts (run 3) |
-| A reader has just started | Up to 1,127 answers per run took over 3.5 s, against the documented 3 s | Up to 276, and 8.7 s |
+| A reader has just started | Up to 1,789 answers per run took over 3.5 s, against the documented 3 s | Up to 276, and 8.7 s |
 
 In the late commands that were inspected, most attempts were refused promptly. The client could not report a refusal, because an attempt was unknown or still open: it keeps hedging meanwhile.
 From run 18 on, the clients had a higher priority than the servers and sent more, so the two columns are not comparable. No run shows whether the delays remain with enough cores.
@@ -92,6 +92,8 @@ Only the delays and the packet loss use the product's emulation:
 | 17 | b6afd1d9 | Own | 40,000 | power-two, power-all, power-three, power-all-wipe-two, clock-power-all, clock-start, disk-full, disk-error, corrupt-log, corrupt-checkpoint, rollback | 634,636 | 1,754,618 | 9.0 s | 1.2 s | **656 late commands** after three power losses of all five, and 105 late answers of a reader. The clients were short of CPU time then. No wrong answer |
 | 18 | b21d1577 | Own | 40,000 | kill-two, pause-one, pause-two, flapping, partition-one, partition-two, partition-all, partition-moving, cut-outbound, cut-inbound, cut-one-way, cut-star, loss, clock-ahead, clock-behind, clock-all, disk-slow, disk-hung, disk-slow-all, reader-cut, reader-minority, reader-power, reader-pause, backup, tokens | 927,439 | 1,559,884 | 5.8 s | 0.3 s | **Three late commands,** two in kill-two and one in disk-slow. **1,127 late answers of a reader,** and 2,181 of voters before the first fault. No wrong answer |
 | 19 | b21d1577 | Own | 40,000 | power-two, power-all, power-three, power-all-wipe-two, clock-power-all, clock-start, disk-full, disk-error, corrupt-log, corrupt-checkpoint, rollback, partition-power-all | 986,297 | 4,013,512 | 8.7 s | 0.1 s | **560 late commands:** 114 before the first fault, one in power-two, and 445 after power losses of all five. 61 late attempts at voters, and 132 at a reader. No wrong answer |
+| 20 | b21d1577 | Own | 40,000 | corrupt-source, corrupt-feed, wipe-two, cut-and-kill, kill-all, capacity, capacity-power-all, restore, upgrade, replace, overlap | 825,845 | 1,773,067 | 5.9 s | 0.2 s | **Six late commands** after the power loss, which preceded the second change of capacity. 502 late answers of a reader. No wrong answer |
+| 21 | b21d1577 | Own | 150,000 | power-all-slow-disks, wipe-one, backup | 195,206 | 623,045 | 4.0 s | 0.2 s | **1,789 late answers of a reader.** No wrong answer |
 
 ### Errors of the checker
 
