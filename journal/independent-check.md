@@ -18,8 +18,8 @@ That checker uses only the manual, the `.proto` files and the OpenAPI file, and 
 | A reader has just started | Up to 1,789 answers per run took over 3.5 s, against the documented 3 s | Up to 276, and 8.7 s |
 
 In the late commands that were inspected, most attempts were refused promptly. The client could not report a refusal, because an attempt was unknown or still open: it keeps hedging meanwhile.
-From run 18 on, the clients had a higher priority than the servers and sent more, so the two columns are not comparable. No run shows whether the delays remain with enough cores.
-Pauses, partitions, one-way cuts, packet loss, steps of clocks, and a full, frozen, failed or damaged disk stayed within 3.0 s on the final code.
+From run 18 on, the clients had a higher priority than the servers and sent more, so the two columns are not comparable. At an eighth of the load, the same faults took at most 2.2 s, but a new reader was still late (run 22).
+Pauses, partitions, one-way cuts, packet loss, steps of clocks, and a full, frozen, failed or damaged disk stayed within 3.1 s on the final code.
 
 A replica finds damage in its feed only when it reads that block. It then answers `UNAVAILABLE`, and copies the block from a peer, which takes about 1 s per block (runs 8 and 14).
 
@@ -47,7 +47,7 @@ A replica finds damage in its feed only when it reads that block. It then answer
 
 ## Method
 
-Five voters with the five-region delays and two readers run as processes, with TLS. Three clients send about 2,500 commands/s over HTTP, unary gRPC and batched gRPC.
+Five voters with the five-region delays and two readers run as processes, with TLS. Three clients send up to about 2,500 commands/s over HTTP, unary gRPC and batched gRPC.
 Half of the items are on one event, and the rest follow Zipf's law on 160 others; 240 numbered seats are contended too. `bench --workload platform` runs beside them on other events.
 At 40,000 commands/s, the lanes' helper threads used 9 to 52 s of CPU time per run.
 
@@ -94,6 +94,7 @@ Only the delays and the packet loss use the product's emulation:
 | 19 | b21d1577 | Own | 40,000 | power-two, power-all, power-three, power-all-wipe-two, clock-power-all, clock-start, disk-full, disk-error, corrupt-log, corrupt-checkpoint, rollback, partition-power-all | 986,297 | 4,013,512 | 8.7 s | 0.1 s | **560 late commands:** 114 before the first fault, one in power-two, and 445 after power losses of all five. 61 late attempts at voters, and 132 at a reader. No wrong answer |
 | 20 | b21d1577 | Own | 40,000 | corrupt-source, corrupt-feed, wipe-two, cut-and-kill, kill-all, capacity, capacity-power-all, restore, upgrade, replace, overlap | 825,845 | 1,773,067 | 5.9 s | 0.2 s | **Six late commands** after the power loss, which preceded the second change of capacity. 502 late answers of a reader. No wrong answer |
 | 21 | b21d1577 | Own | 150,000 | power-all-slow-disks, wipe-one, backup | 195,206 | 623,045 | 4.0 s | 0.2 s | **1,789 late answers of a reader.** No wrong answer |
+| 22 | b21d1577 | Own | 5,000 | power-all, kill-two, disk-slow, power-all-wipe-two, pause-long | 113,043 | 301,195 | 2.2 s | 0.3 s | No late command, with a quarter of the clients' rate. **98 late answers of a reader.** No wrong answer |
 
 ### Errors of the checker
 
@@ -114,6 +115,7 @@ Each first appeared as a violation or a late answer.
 ## Not covered
 
 - The target's size and rate, separate machines, and real links. The disks' own caches are not emulated.
+- On the final code, no partition or crash lasted beyond the peers' 30 s of retained commands; one pause did.
 - Wrong monotonic clocks, a wrong majority of clocks at a start, damaged memory, and replicas that compute wrong results.
 - Bounded memory, the client libraries, proxies, certificate rotation, `upgrade finalize`, and data of earlier releases.
 - A failed command that no replica still had in its feed is compared only with its retries. A failure passes if the model has its cause up to 1 s later, since reads also advance an event's time.
