@@ -198,10 +198,11 @@ All three failures are of `PROGRESS`, with seven or eight replicas. I first blam
 | 44021163 | No clock was wrong. A member of the bare quorum was still starting for 1.8 s, and three failing replicas then kept execution a second behind. Its first admitted attempt was refused after 2.2 s. | None. Every attempt was answered in time; `PROGRESS` [counts them together](late-progress-after-restart-with-wrong-clocks.md). |
 | 44023439 | All eight clocks were wrong, five by about a year in either direction, and the other three kept stepping. They were the median, so cluster time followed them four times in 3 s. | None. That is outside the fault model, and every attempt was refused within 2 s. |
 
-From seed 45,000,001 on, 45,000 more ran on successive commits: 30,000 with `--catalog`, 9,000 with `--epochs`, of which 6,000 with both, and 6,000 with neither. The last 6,000 had the final code.
-None failed `PROGRESS`, so the three above do not show a regression.
+From seed 45,000,001 on, 48,000 more ran on successive commits: 30,000 with `--catalog`, 9,000 with `--epochs`, of which 6,000 with both, and 9,000 with neither. The last 9,000 had the final code.
+Two of the last 3,000 failed `PROGRESS`, and are not traced: in 45045032 and 45046346, a bare quorum of seven or eight replicas with a wrong majority of clocks
+refused each attempt at once for 4.6 s and more. That makes 5 in 47,000 seeds without `--epochs`, against 1 in 48,000 for 0.4.0, so a regression remains possible.
 
-Only seed 45028941 failed, in `CLUSTER_TIME`, with seven replicas. One had had no majority's confirmation for 1.8 s, and then sampled two clocks that were 3 s slow and two correct ones.
+Seed 45028941 failed `CLUSTER_TIME`, with seven replicas. One had had no majority's confirmation for 1.8 s, and then sampled two clocks that were 3 s slow and two correct ones.
 It took a peer's established time only up to the stored time, as designed, and was thus 1.85 s behind, where the checker allows 1.38. Whether the rule or the bound should change is open; `SweepTest` has the seed.
 
 A seed with both options takes about 0.5 s of one core. Its profile is flat: 30% is the core's timers, and no method has over 2%, so the simulator was not optimized.
