@@ -18,6 +18,9 @@ All with `--seed 1 --catalog --readers 2`.
 
 **Commit d9095845 passed `--faults all`** on 16 shared cores, at a load average of 58 to 197: 30 faults of the voters, 99 of the readers and 376,267 calls. The slowest answer took 2.6 s.
 
+**Commit b6afd1d9 passed `--faults all` twice,** on 16 shared cores at a load average of up to 239, without background load: with `--catalog --readers 2` (376,999 calls, slowest answer 2.6 s)
+and without (329,720 calls, 2.8 s). It lacks the last fix, b21d1577, a few lines of admission; this check was not repeated after it.
+
 ### A separate checker
 
 An independent tester (a model) recorded 4,303,753 command attempts over HTTPS, in bursts of up to 600, and checked them with its own model of the catalog, which is not in this repository.

@@ -2,6 +2,29 @@
 
 Every run of `bench --scenario` in the last work on 0.5.0, each once. Every history was clean. The requirements are meant for 32 cores.
 
+## A machine with a busy host, commit b21d1577
+
+This is the last code of the replicas. **10 of these 11 runs failed.** The host stole 20 to 37% of the 32 virtual cores, and even `reference` saturated them.
+That is the likely cause, since the only change from b6afd1d9 is a few lines of admission, but no run on an idle machine confirms it.
+
+| Scenario | Cores | Stolen | Slowest answer, ms | Result |
+|---|---|---|---|---|
+| `kill-two` | 16 | 27% | 1,554 | Passed |
+| `overload` | 32 | 20% | 4,391 | **Failed:** the slowest refusal took 3,999 ms, against 2,500 |
+| `reference` | 16 | 26% | 2,171 | **Failed:** 275,394 refusals, and a growing lag |
+| `kill-one` | 16 | 26% | 1,816 | **Failed:** 800 ms are allowed |
+| `pause` | 16 | 26% | 2,807 | **Failed:** 1,079,977 refusals, and served again after 13 s |
+| `kill-during-recovery`, `clock-offset` | 16 | 25%, 27% | 2,828, 2,674 | **Failed:** 483,986 and 525,985 refusals |
+| `wipe` | 16 | 20% | 1,241 | **Failed:** served again after 30,092 ms, against 30,000 |
+| `non-reading-client` | 16 | 36% | 3,357 | **Failed:** 2,398,554 refusals, and an RSS of 3,342 MiB against 3,072 |
+| `long-outage` | 16 | 36% | 2,429 | **Failed:** 112,740 refusals, an RSS of 3,076 MiB, and the replica did not serve by the end |
+| `slow-laggard` | 16 | 37% | 3,176 | **Failed:** 10,695,925 refusals, and the replica did not serve by the end |
+
+On 16 shared cores of another machine, with a smaller heap, `triangle-tail` and `slow-disks` passed, with 868 and 3,728 ms.
+
+Not run on this commit or on b6afd1d9: `hot-1000`, `one-seat`, `chain`, `recovery-storm`, the six outages on slow links, `kill-all`, `power-loss-one`, `power-loss-all`, `isolated-regions`,
+`stutter`, `change-members`, `rolling-upgrade` and `rolling-restart`. Each passed its last run below. This file has no run of `soak`, `rebuild`, `rebuild-baseline`, `platform` or `platform-kill-one` on these commits.
+
 ## An idle machine, commit b6afd1d9
 
 It lacks the last fix of 0.5.0, which concerns admission in an overload. AMD EPYC with 32 virtual cores, which two or three runs shared where a row has fewer.
