@@ -2,10 +2,20 @@
 
 Every run of `bench --scenario` in the last work on 0.5.0, each once. Every history was clean. The requirements are meant for 32 cores.
 
+## An idle machine, with the replicas of commit b21d1577
+
+An Intel Xeon with 32 virtual cores and no steal. These runs followed the failed ones below, to test whether the host had caused them; the other eight were not repeated.
+
+| Scenario | p99, ms | Slowest answer, ms | Result |
+|---|---|---|---|
+| `reference` | 207 | 295 | Passed |
+| `kill-one` | 331 | 402 | Passed |
+| `overload` | 1,870 | 2,534 | Passed |
+
 ## A machine with a busy host, commit b21d1577
 
 This is the last code of the replicas. **10 of these 11 runs failed.** The host stole 20 to 37% of the 32 virtual cores, and even `reference` saturated them.
-That is the likely cause, since the only change from b6afd1d9 is a few lines of admission, but no run on an idle machine confirms it.
+That is the likely cause, since the only change from b6afd1d9 is a few lines of admission and three of them then passed on an idle machine.
 
 | Scenario | Cores | Stolen | Slowest answer, ms | Result |
 |---|---|---|---|---|
