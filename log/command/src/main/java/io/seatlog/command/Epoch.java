@@ -32,6 +32,7 @@ public record Epoch(
         Promotion promotion) {
     public static final long FIRST_NUMBER = 1;
     public static final int FIRST_CLUSTER_VERSION = 1;
+    public static final int SECOND_CLUSTER_VERSION = 2;
 
     public Epoch {
         members = List.copyOf(members);

@@ -1,6 +1,7 @@
 package io.seatlog.server;
 
 import io.seatlog.catalog.state.Inventory;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.StateMachine;
 
 /** What this build can execute and store. The scenario rolling-upgrade makes a second build by replacing this class. */
@@ -9,7 +10,7 @@ public final class Release {
 
     /** Raise it with the first command or format that the previous release lacks, and use that only from this version on. */
     public static int getMaxClusterVersion() {
-        return 1;
+        return Epoch.SECOND_CLUSTER_VERSION;
     }
 
     public static StateMachine createStateMachine(Inventory inventory) {

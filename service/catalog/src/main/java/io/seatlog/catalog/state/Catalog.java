@@ -74,6 +74,16 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         tables.reservations.setCapacity(capacitySeats);
     }
 
+    /** All replicas must call this between the same commands. */
+    public void setClusterVersion(int version) {
+        tables.clusterVersion = version;
+    }
+
+    /** Returns the version under which commands execute now. Any thread may call this. */
+    public int getClusterVersion() {
+        return tables.clusterVersion;
+    }
+
     /** Sizes the tables for a larger capacity. That takes time in proportion to the carts, and changes the partitions. */
     public synchronized void growTables(long capacitySeats) {
         tables.growTables(capacitySeats);

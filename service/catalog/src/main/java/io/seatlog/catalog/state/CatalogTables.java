@@ -2,6 +2,7 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.RecordTable;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -24,6 +25,7 @@ final class CatalogTables {
     final LongAdder chargeIndexBytes = new LongAdder();
     final Reservations reservations = new Reservations();
     LaneRunner laneRunner = (laneCount, lane) -> IntStream.range(0, laneCount).forEach(lane);
+    volatile int clusterVersion = Epoch.FIRST_CLUSTER_VERSION;
     private TableSizes sizes;
     private volatile int shardMask;
 

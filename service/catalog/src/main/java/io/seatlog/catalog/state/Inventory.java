@@ -85,6 +85,7 @@ public final class Inventory implements IncrementalStateMachine {
     @Override
     public void startEpoch(Epoch epoch) {
         seats.startEpoch(epoch);
+        catalog.setClusterVersion(epoch.clusterVersion());
         long capacitySeats = epoch.capacity().getOrDefault(CAPACITY_KEY, configuredCapacity);
         catalog.setCapacity(capacitySeats);
         catalog.growTables(capacitySeats);

@@ -24,11 +24,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * The difference of the second build in an upgrade test. In cluster version 2, a purchase stores its time in a new table of the
+ * The difference of the second build in an upgrade test. In cluster version 3, a purchase stores its time in a new table of the
  * checkpoint, and a refund fails for an hour afterwards. The first build can execute and restore neither.
  */
 public final class Release {
-    private static final int PURCHASE_TIMES_VERSION = 2;
+    private static final int PURCHASE_TIMES_VERSION = 3;
     private static final long REFUND_DELAY_MILLIS = 3_600_000;
 
     private Release() {}
