@@ -2,6 +2,12 @@ package io.seatlog.command;
 
 /** A view of one command, valid only during the call that receives it. */
 public interface Command {
+    /**
+     * A command executes after every command whose timestamp is lower by this much, even if they share no key. So it may depend on a
+     * permanent change of other keys' state that is this old. See journal/exchanged-cart-is-sold-again.md.
+     */
+    long MAX_REORDERING_MICROS = 30_000_000;
+
     /** Returns the creation time in a request ID. */
     static long decodeRequestMillis(long requestIdHigh) {
         return requestIdHigh >>> 16;

@@ -1,6 +1,7 @@
 package io.seatlog.catalog;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of an executed catalog command. A success and its command describe the whole change. */
@@ -70,7 +71,14 @@ public sealed interface CatalogResult {
             implements Success {}
 
     /** The status of each cart of an import. Those with OK are now sold, at version 1. */
-    record ImportResult(long timeMs, List<CatalogStatus> statuses) implements Success {}
+    record ImportResult(long timeMs, List<CatalogStatus> statuses) implements Success {
+        public List<SoldCart> selectImportedCarts(CatalogCommand.ImportCarts command) {
+            return IntStream.range(0, statuses.size())
+                    .filter(index -> statuses.get(index) == CatalogStatus.OK)
+                    .mapToObj(command.carts()::get)
+                    .toList();
+        }
+    }
 
     /** A limit group was retired. */
     record RetirementResult(long timeMs) implements Success {}

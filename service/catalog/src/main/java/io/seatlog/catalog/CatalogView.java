@@ -14,7 +14,10 @@ public interface CatalogView {
     /** Returns a section's seats; empty if the event is unknown or archived, or has no such section. */
     Optional<SectionMap> findSectionMap(long eventId, int section, long nowMs);
 
-    /** Returns up to {@code limit} held, sold and refunded carts of an owner, by ascending ID above {@code afterCartId}. */
+    /**
+     * Returns up to {@code limit} held, sold and refunded carts of an owner, by ascending ID above {@code afterCartId}, and any further ones with the
+     * last ID. Only cluster version 1 creates those.
+     */
     List<CartSummary> listCarts(long owner, long afterCartId, int limit, long nowMs);
 
     /** Returns a number that differs whenever the event or a section of it may have changed, other than by time. */

@@ -17,6 +17,7 @@ import io.seatlog.catalog.CatalogView.SectionMap;
 import io.seatlog.catalog.CatalogView.SectionSummary;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.SoldCart;
+import io.seatlog.command.Epoch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -54,6 +55,23 @@ public final class CatalogLedger {
     private final Map<Long, List<Ticket>> ticketsByEvent = new TreeMap<>();
     private final Map<Long, List<Ticket>> ticketsByChargedOwner = new HashMap<>();
 
+    private boolean allowsDuplicateIds = true;
+
+    /** From version 2 on, no new cart may have the ID of one with a sold item in an unarchived event. */
+    public void setClusterVersion(int version) {
+        allowsDuplicateIds = version == Epoch.FIRST_CLUSTER_VERSION;
+    }
+
+    private void checkNewCartId(long cartId) {
+        check(
+                allowsDuplicateIds
+                        || ticketsByEvent.values().stream()
+                                .flatMap(List::stream)
+                                .noneMatch(ticket -> ticket.cartId == cartId && ticket.deadlineMs == SOLD),
+                "cart %s was created again after its sale",
+                cartId);
+    }
+
     public void recordResult(CatalogCommand command, CatalogResult result) {
         if (!(result instanceof CatalogResult.Success success)
                 || command.getOperation().isRead()) {
@@ -73,6 +91,7 @@ public final class CatalogLedger {
                 for (int index = 0; index < importCarts.carts().size(); index++) {
                     SoldCart cart = importCarts.carts().get(index);
                     if (((ImportResult) result).statuses().get(index) == CatalogStatus.OK) {
+                        checkNewCartId(cart.cartId());
                         addTickets(cart.cartId(), cart.owner(), cart.items(), SOLD, success.timeMs());
                     }
                 }
@@ -101,7 +120,10 @@ public final class CatalogLedger {
                             && !ticketsByEvent.containsKey(ticket.item.event()));
         }
         switch (command) {
-            case Hold hold -> addAllocation(command, hold.items(), result, deadlineMs);
+            case Hold hold -> {
+                checkNewCartId(hold.cartId());
+                addAllocation(command, hold.items(), result, deadlineMs);
+            }
             case CatalogCommand.Exchange exchange -> addAllocation(command, exchange.items(), result, deadlineMs);
             default -> {
                 for (Ticket ticket : findTickets(command, result.items(), result.timeMs())) {

@@ -25,6 +25,7 @@ import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.SoldCart;
+import io.seatlog.command.Epoch;
 import io.seatlog.model.ModelCart.Line;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +45,8 @@ public final class CatalogModel {
     /** In the order of their release. */
     private final Deque<ModelCart> releasedCarts = new ArrayDeque<>();
 
+    private long epochStartMs;
+
     // Of the current command.
     private final List<ModelEvent> namedEvents = new ArrayList<>();
     private long nowMs;
@@ -51,6 +54,15 @@ public final class CatalogModel {
     public CatalogModel(long capacitySeats) {
         events = new ModelEvents(capacitySeats);
         allocator = new ModelAllocator(events, limits);
+    }
+
+    /** Selects the rules for the next commands. The default is version 1. */
+    public void setClusterVersion(int version) {
+        events.isFirstVersion = version == Epoch.FIRST_CLUSTER_VERSION;
+    }
+
+    public void setEpochStartMs(long startMs) {
+        epochStartMs = startMs;
     }
 
     /** @param startMs see {@link io.seatlog.command.Command#getStartMillis} */
@@ -143,7 +155,7 @@ public final class CatalogModel {
         List<ModelCart> sharingCarts = new ArrayList<>(1);
         List<ModelCart> recentCarts = new ArrayList<>(0);
         for (ModelCart cart = latestCart; cart != null; cart = cart.earlierCart) {
-            boolean isRecent = nowMs < cart.getVisibleUntilMs();
+            boolean isRecent = nowMs < cart.getVisibleUntilMs(events.isFirstVersion, epochStartMs);
             if ((isRecent || cart.wasSold()) && sharesEvent(cart)) {
                 sharingCarts.add(cart);
             } else if (isRecent) {

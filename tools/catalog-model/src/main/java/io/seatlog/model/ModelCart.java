@@ -111,9 +111,16 @@ final class ModelCart {
         return items;
     }
 
-    long getVisibleUntilMs() {
+    long getVisibleUntilMs(boolean isFirstVersion, long epochStartMs) {
         if (wasSold()) {
-            return createdAtMs + 48 * 3_600_000;
+            return isFirstVersion
+                    ? createdAtMs + 48 * 3_600_000
+                    : listEvents().stream()
+                            .mapToLong(event -> !event.isArchived()
+                                    ? Long.MAX_VALUE
+                                    : event.timeMs + (event.timeMs < epochStartMs ? 0 : 30_001))
+                            .max()
+                            .orElseThrow();
         }
         return state == CartState.HELD ? Math.max(keepUntilMs, deadlineMs + 60_000) : keepUntilMs;
     }

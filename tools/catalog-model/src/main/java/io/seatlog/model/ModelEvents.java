@@ -29,6 +29,9 @@ final class ModelEvents {
     private final Set<Long> retiredGroups = new HashSet<>();
     private long unreservedSeats;
 
+    /** Whether the rules of cluster version 1 apply, also to carts. */
+    boolean isFirstVersion = true;
+
     ModelEvents(long capacitySeats) {
         unreservedSeats = capacitySeats;
     }

@@ -14,6 +14,8 @@ import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.RecordChunks;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,9 +29,13 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random histories with decreasing timestamps. {@code -Dcatalog.seeds=N} runs more of them. */
 @Tag("slow")
+@ParameterizedClass
+@ValueSource(ints = {Epoch.FIRST_CLUSTER_VERSION, Epoch.SECOND_CLUSTER_VERSION})
 class CatalogPropertyTest {
     private static final int SEED_COUNT = Integer.getInteger("catalog.seeds", 60);
     private static final int COMMAND_COUNT = 1_200;
@@ -37,12 +43,23 @@ class CatalogPropertyTest {
     /** A command, and the result of the model. */
     private record Step(CatalogCommand command, Set<Long> keys, long timestampMs, CatalogResult result) {}
 
+    private final int clusterVersion;
+
+    /** Version 1 does not rely on {@link Command#MAX_REORDERING_MICROS}. */
+    private final long maxReorderingMs;
+
+    CatalogPropertyTest(int clusterVersion) {
+        this.clusterVersion = clusterVersion;
+        maxReorderingMs =
+                clusterVersion == Epoch.FIRST_CLUSTER_VERSION ? Long.MAX_VALUE : Command.MAX_REORDERING_MICROS / 1000;
+    }
+
     @Test
     void historiesReachEveryOperationAndStatus() {
         Set<CatalogOperation> operations = EnumSet.noneOf(CatalogOperation.class);
         Set<CatalogStatus> statuses = EnumSet.noneOf(CatalogStatus.class);
         LongStream.range(0, 60)
-                .mapToObj(CatalogPropertyTest::drawHistory)
+                .mapToObj(this::drawHistory)
                 .flatMap(List::stream)
                 .forEach(step -> {
                     statuses.add(step.result().status());
@@ -60,6 +77,7 @@ class CatalogPropertyTest {
         for (long seed = 0; seed < SEED_COUNT; seed++) {
             Catalog catalog = createCatalog();
             var ledger = new CatalogLedger();
+            ledger.setClusterVersion(clusterVersion);
             long latestMs = 0;
             int stepCount = 0;
             for (Step step : drawHistory(seed)) {
@@ -134,7 +152,9 @@ class CatalogPropertyTest {
     @Test
     void theSuccessfulChangesAloneGiveTheSameState() {
         for (long seed = 0; seed < SEED_COUNT; seed++) {
-            Catalog reader = createCatalog();
+            // A reader does not know the version of a change.
+            var reader = new Catalog(RandomCommands.CATALOG_SEATS);
+            reader.setClusterVersion(Epoch.FIRST_CLUSTER_VERSION + (int) (seed / 4 % 2));
             var ledger = new CatalogLedger();
             long latestMs = 0;
             for (Step step : reorderSteps(drawHistory(seed), new SplittableRandom(seed))) {
@@ -149,8 +169,10 @@ class CatalogPropertyTest {
         }
     }
 
-    private static Catalog createCatalog() {
-        return new Catalog(RandomCommands.CATALOG_SEATS);
+    private Catalog createCatalog() {
+        var catalog = new Catalog(RandomCommands.CATALOG_SEATS);
+        catalog.setClusterVersion(clusterVersion);
+        return catalog;
     }
 
     private static List<byte[]> takeChanges(Catalog catalog) {
@@ -163,16 +185,18 @@ class CatalogPropertyTest {
     }
 
     /** The time scale ranges from holds that outlast the history to carts whose IDs can be reused within it. */
-    private static List<Step> drawHistory(long seed) {
+    private List<Step> drawHistory(long seed) {
         var random = new SplittableRandom(seed);
         long stepMs = new long[] {5, 100, 3_000, 1_000_000}[(int) (seed % 4)];
         var commands = new RandomCommands(random, stepMs * random.nextInt(10, 80));
         var model = new CatalogModel(RandomCommands.CATALOG_SEATS);
+        model.setClusterVersion(clusterVersion);
         List<Step> steps = new ArrayList<>();
         long clockMs = 1_800_000_000_000L;
         while (steps.size() < COMMAND_COUNT) {
             clockMs += random.nextLong(2 * stepMs);
-            long timestampMs = clockMs - (random.nextInt(4) == 0 ? random.nextLong(30 * stepMs) : 0);
+            long timestampMs =
+                    clockMs - (random.nextInt(4) == 0 ? random.nextLong(Math.min(30 * stepMs, maxReorderingMs)) : 0);
             CatalogCommand command = commands.drawCommand(timestampMs);
             CatalogResult result = model.executeCommand(command, timestampMs, timestampMs);
             commands.recordResult(command, result);
@@ -184,18 +208,22 @@ class CatalogPropertyTest {
         return steps;
     }
 
-    /** Returns a random order in which any two commands with a common key keep theirs. */
-    private static List<Step> reorderSteps(List<Step> steps, SplittableRandom random) {
+    /** Returns a random order in which any two commands with a common key or distant timestamps keep theirs. */
+    private List<Step> reorderSteps(List<Step> steps, SplittableRandom random) {
         List<Step> remaining = new ArrayList<>(steps);
         List<Step> reordered = new ArrayList<>();
         while (!remaining.isEmpty()) {
             Set<Long> earlierKeys = new HashSet<>();
             int chosenIndex = 0;
             int windowSize = Math.min(remaining.size(), random.nextInt(1, 80));
+            long earliestMs = Long.MAX_VALUE;
             for (int index = 0; index < windowSize; index++) {
-                chosenIndex =
-                        Collections.disjoint(earlierKeys, remaining.get(index).keys()) ? index : chosenIndex;
-                earlierKeys.addAll(remaining.get(index).keys());
+                Step step = remaining.get(index);
+                earliestMs = Math.min(earliestMs, step.timestampMs());
+                boolean canGoFirst = Collections.disjoint(earlierKeys, step.keys())
+                        && step.timestampMs() - earliestMs < maxReorderingMs;
+                chosenIndex = canGoFirst ? index : chosenIndex;
+                earlierKeys.addAll(step.keys());
             }
             reordered.add(remaining.remove(chosenIndex));
         }

@@ -12,6 +12,7 @@ import io.seatlog.catalog.ResultCodec;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.StateMachine;
 import io.seatlog.model.CatalogBug;
 import io.seatlog.model.CatalogLedger;
@@ -50,6 +51,13 @@ final class CatalogChecker {
 
     CatalogCommand drawCommand(long nowMillis) {
         return commands.drawCommand(nowMillis);
+    }
+
+    /** Selects the rules for the next executions on the model. */
+    void setEpoch(Epoch epoch) {
+        model.setClusterVersion(epoch.clusterVersion());
+        ledger.setClusterVersion(epoch.clusterVersion());
+        model.setEpochStartMs(epoch.startMicros() / MILLISECOND);
     }
 
     /** Takes each first execution, in the order of its keys, and appends its expected result. */

@@ -167,6 +167,10 @@ final class EpochProcess extends SimulatedProcess {
         @Override
         public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
             observer.epochs.onExecuted(machine.index, epoch, timestampMicros);
+            CatalogChecker catalog = observer.executions.getCatalog();
+            if (catalog != null) {
+                catalog.setEpoch(epoch);
+            }
             view.onExecuted(epoch.getMemberId(coordinator), timestampMicros, batch, results);
         }
 

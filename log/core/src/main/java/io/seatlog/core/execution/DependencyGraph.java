@@ -2,6 +2,7 @@ package io.seatlog.core.execution;
 
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
+import io.seatlog.command.Command;
 import io.seatlog.core.model.ConflictIndex;
 import io.seatlog.core.model.ConflictKeys;
 import io.seatlog.core.model.InstanceId;
@@ -36,6 +37,9 @@ final class DependencyGraph {
 
     /** The index takes about 40 bytes per key, which the instance store counts as 1 to 3. */
     private static final int MAX_SPECULATIVE_KEYS = 400_000;
+
+    /** The rest of the bound is for edges to later instances, each of which spans at most the staleness bound. */
+    private static final long MAX_LEAD_MICROS = Command.MAX_REORDERING_MICROS / 3;
 
     private final List<Timeline<Node>> timelines = new ArrayList<>();
     private final List<ConflictIndex<Node>> indexes = new ArrayList<>();
@@ -155,6 +159,12 @@ final class DependencyGraph {
         return true;
     }
 
+    /** Whether {@code node} is too far ahead of the earliest node to execute before it, unless an edge leads to it. */
+    boolean isFarAhead(Node node) {
+        Node earliest = findEarliestNode();
+        return earliest != null && node.timestamp - earliest.timestamp > MAX_LEAD_MICROS;
+    }
+
     /** Returns the latest timestamp of {@code coordinator} that can precede the committed {@code node}. */
     long findPredecessorBound(Node node, int coordinator) {
         return coordinator == node.id.coordinator()
@@ -267,7 +277,7 @@ final class DependencyGraph {
 
     /** Returns null if the node has to wait for a proposal that it covers, or until it is needed. */
     private @Nullable EdgeSearch startEdgeSearch(Node node) {
-        if (node.isSpeculative && countKeys() > MAX_SPECULATIVE_KEYS) {
+        if (node.isSpeculative && (isFarAhead(node) || countKeys() > MAX_SPECULATIVE_KEYS)) {
             node.isActive = false;
             return null;
         }

@@ -35,7 +35,7 @@ final class EarlyExecutionFilter {
     /** Returns the indexes of the independent commands, which the caller must execute at once. */
     BitSet selectIndependentCommands(Node node) {
         var selection = new BitSet();
-        if (markedThrough[node.id.coordinator()] >= node.timestamp) {
+        if (markedThrough[node.id.coordinator()] >= node.timestamp || graph.isFarAhead(node)) {
             return selection;
         }
         markPredecessors(node);

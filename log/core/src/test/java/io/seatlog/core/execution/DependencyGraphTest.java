@@ -2,13 +2,16 @@ package io.seatlog.core.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.command.Command;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.testing.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +45,31 @@ class DependencyGraphTest {
 
         assertThat(indexedKeyCounts.getCount()).isEqualTo(INSTANCE_COUNT);
         assertThat(indexedKeyCounts.getMax()).isLessThan(INSTANCE_COUNT * KEYS_PER_INSTANCE / 4);
+    }
+
+    @Test
+    void muchLaterInstanceWaitsForAnUndecidedOneWithOtherKeys() {
+        var graph = new DependencyGraph(2, 0);
+        long lateTimestamp = 1 + Command.MAX_REORDERING_MICROS;
+        long previousTimestamp = 0;
+        for (long timestamp : new long[] {1, 2, lateTimestamp}) {
+            graph.addProposal(new Proposal(
+                    new InstanceId(0, timestamp),
+                    previousTimestamp,
+                    createDeps(timestamp),
+                    Request.createBatch(List.of(new Request("r" + timestamp, 0, 0, new long[] {timestamp})))));
+            previousTimestamp = timestamp;
+        }
+        graph.commitInstance(new InstanceId(0, 2), createDeps(2));
+        graph.commitInstance(new InstanceId(0, lateTimestamp), createDeps(lateTimestamp));
+        graph.advanceKnown(createDeps(lateTimestamp));
+        List<Long> executedTimestamps = new ArrayList<>();
+
+        graph.executeReadyNodes(node -> executedTimestamps.add(node.timestamp));
+        graph.commitInstance(new InstanceId(0, 1), createDeps(1));
+        graph.executeReadyNodes(node -> executedTimestamps.add(node.timestamp));
+
+        assertThat(executedTimestamps).containsExactly(2L, 1L, lateTimestamp);
     }
 
     private static TimestampVector createDeps(long timestamp) {

@@ -8,9 +8,6 @@ final class Cart {
     /** How long a cart stays visible after its deadline, and a released one after a hold without {@code notAfterMs}. */
     static final long GRACE_MS = 60_000;
 
-    /** How long after its creation a sold cart is visible to commands that name none of its unarchived events. */
-    static final long ID_RESERVATION_MS = 48 * 3_600_000L;
-
     static final long MAX_VERSION = 0xFFFFFFFFL;
 
     /** 0 until the cart is stored. */
@@ -68,13 +65,9 @@ final class Cart {
         return state == CartState.SOLD || state == CartState.REFUNDED;
     }
 
-    /** Returns the time from which the cart is invisible; a sold cart stays visible through its unarchived events. */
-    long getVisibleUntilMs() {
-        return switch (state) {
-            case SOLD, REFUNDED -> createdAtMs + ID_RESERVATION_MS;
-            case RELEASED -> keepUntilMs;
-            case HELD, EXPIRED -> Math.max(keepUntilMs, deadlineMs + GRACE_MS);
-        };
+    /** Returns the time from which a held or released cart is invisible. {@link CartRetention} covers all carts. */
+    long getUnsoldVisibleUntilMs() {
+        return state == CartState.RELEASED ? keepUntilMs : Math.max(keepUntilMs, deadlineMs + GRACE_MS);
     }
 
     CartState getState(long nowMs) {

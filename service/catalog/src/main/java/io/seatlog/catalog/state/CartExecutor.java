@@ -89,7 +89,7 @@ final class CartExecutor {
     }
 
     private @Nullable Failure holdCart(CartRequest request, String channel, long deadlineMs) {
-        if (finder.findCart(request.getCartId(), named, cart) != CartFinder.Match.NONE) {
+        if (finder.findPredecessor(request.getCartId(), named, cart) != CartFinder.Match.NONE) {
             return new Failure(CatalogStatus.CART_EXISTS);
         }
         long notAfterMs = request.getCondition();
@@ -145,7 +145,7 @@ final class CartExecutor {
         if (named.getFirstUnknownId() != 0) {
             return CatalogStatus.EVENT_NOT_FOUND;
         }
-        CartFinder.Match match = finder.findCart(soldCart.cartId(), named, cart);
+        CartFinder.Match match = finder.findPredecessor(soldCart.cartId(), named, cart);
         if (match != CartFinder.Match.NONE) {
             return match == CartFinder.Match.ONE && isSameSale(soldCart)
                     ? CatalogStatus.ALREADY_PURCHASED

@@ -24,6 +24,11 @@ final class CartFinder {
         this.tables = tables;
     }
 
+    /** Like {@link #findCart} for a command that creates a cart. In a replay, the voter has found the ID unused. */
+    Match findPredecessor(long cartId, NamedEvents named, Cart cart) {
+        return tables.isReplaying ? Match.NONE : findCart(cartId, named, cart);
+    }
+
     /** Loads {@code cart} if the result is {@link Match#ONE}, and otherwise leaves it undefined. */
     Match findCart(long cartId, NamedEvents named, Cart cart) {
         tables.reportCartAccess(cartId);
@@ -52,7 +57,7 @@ final class CartFinder {
     }
 
     private int rankCart(Cart cart, NamedEvents named) {
-        boolean isVisibleByTime = named.getTimeMs() < cart.getVisibleUntilMs();
+        boolean isVisibleByTime = named.getTimeMs() < CartRetention.getVisibleUntilMs(tables, cart);
         for (int index = 0; index < cart.itemCount && (isVisibleByTime || cart.wasSold()); index++) {
             Event event = tables.events.peekItemEvent(cart.items[index]);
             if (named.containsEvent(event) && !event.isArchived()) {

@@ -2,24 +2,20 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogCommand;
-import io.seatlog.catalog.CatalogCommand.Extend;
-import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogResult;
-import io.seatlog.catalog.CatalogResult.CartResult;
 import io.seatlog.catalog.CatalogView;
 import io.seatlog.catalog.ResultCodec;
 import io.seatlog.command.BatchProcessor;
-import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.CorruptedStateException;
 import io.seatlog.command.IncrementalStateMachine;
 import io.seatlog.command.RecordTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -77,6 +73,11 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     /** All replicas must call this between the same commands. */
     public void setClusterVersion(int version) {
         tables.clusterVersion = version;
+    }
+
+    /** All replicas must call this between the same commands, with the {@link io.seatlog.command.Epoch#startMicros start} of their epoch. */
+    void setEpochStartMs(long startMs) {
+        tables.epochStartMs = startMs;
     }
 
     /** Returns the version under which commands execute now. Any thread may call this. */
@@ -178,35 +179,16 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     public Runnable prepareReplay(
             List<? extends CatalogCommand> commands, List<? extends CatalogResult.Success> results) {
         ScheduledCommands schedule = createSchedule(commands.size());
-        var keys = new CatalogKeys();
-        var expected = new ByteWriter(LaneWork.TYPICAL_RESULT_BYTES * commands.size());
-        int[] expectedEnds = new int[commands.size() + 1];
-        for (int position = 0; position < commands.size(); position++) {
-            CatalogCommand command = commands.get(position);
-            CatalogResult.Success result = results.get(position);
-            schedule.addCommand(command, keys.load(command), result.timeMs(), inferStartMs(command, result));
-            ResultCodec.writeResult(expected, result);
-            expectedEnds[position + 1] = expected.getLength();
-        }
-        schedule.endWindow();
+        var replay = new Replay(schedule, commands, results);
         return () -> {
-            executeSchedule(schedule);
-            var expectedReader = new ByteReader();
-            for (int position = 0; position < commands.size(); position++) {
-                ByteReader replayed = schedule.readNextResult();
-                if (!replayed.hasSameRemaining(expectedReader.reset(
-                        expected.getArray(), expectedEnds[position], expectedEnds[position + 1]))) {
-                    throw new IllegalStateException(commands.get(position) + " has the result "
-                            + ResultCodec.readResult(replayed) + "; expected " + results.get(position));
-                }
+            tables.isReplaying = true;
+            try {
+                executeSchedule(schedule);
+            } finally {
+                tables.isReplaying = false;
             }
+            replay.verifyResults();
         };
-    }
-
-    private static long inferStartMs(CatalogCommand command, CatalogResult result) {
-        long ttlMs =
-                command instanceof Hold hold ? hold.ttlMs() : command instanceof Extend extend ? extend.ttlMs() : 0;
-        return result instanceof CartResult cart ? cart.expiresAtMs() - ttlMs : 0;
     }
 
     /** Forgets which records have changed. A catalog that takes no checkpoints must call this regularly. */
@@ -360,12 +342,15 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     @Override
     public List<CartSummary> listCarts(long owner, long afterCartId, int limit, long nowMs) {
-        var summaries = new TreeMap<Long, CartSummary>();
+        List<CartSummary> summaries = new ArrayList<>();
         for (long lastCartId = afterCartId; summaries.size() < limit && lastCartId < Long.MAX_VALUE; ) {
             long startId = lastCartId;
             lastCartId = readState(() -> reader.collectCarts(owner, startId, nowMs, summaries));
         }
-        return summaries.values().stream().limit(limit).toList();
+        long lastListedId = summaries.size() > limit ? summaries.get(limit - 1).cartId() : Long.MAX_VALUE;
+        return summaries.stream()
+                .takeWhile(cart -> cart.cartId() <= lastListedId)
+                .toList();
     }
 
     /** For exports: returns the IDs of all events, also archived ones, in ascending order. */

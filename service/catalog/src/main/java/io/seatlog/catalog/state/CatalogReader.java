@@ -7,8 +7,8 @@ import io.seatlog.catalog.CatalogView.SectionMap;
 import io.seatlog.catalog.CatalogView.SectionSummary;
 import io.seatlog.catalog.Item;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.SortedMap;
 
 /** Builds the answers of stale reads. It changes nothing, so it subtracts the holds that no command has reclaimed yet. */
 final class CatalogReader {
@@ -30,6 +30,9 @@ final class CatalogReader {
         final List<Long> items = new ArrayList<>();
         long validUntilMs = Long.MAX_VALUE;
     }
+
+    /** Cluster version 1 can have sold several carts under one ID. */
+    private record CartKey(long cartId, long createdAtMs, int slot) {}
 
     CatalogReader(CatalogTables tables) {
         this.tables = tables;
@@ -145,24 +148,28 @@ final class CatalogReader {
     }
 
     /**
-     * Adds an owner's next carts above {@code afterCartId} to {@code summaries}, by ID. Returns the ID through which none is missing,
-     * which is {@link Long#MAX_VALUE} after the last cart.
+     * Appends an owner's next carts above {@code afterCartId} to {@code summaries}, by ID and then by creation time. Returns the ID through which
+     * none is missing, which is {@link Long#MAX_VALUE} after the last cart.
      */
-    long collectCarts(long owner, long afterCartId, long nowMs, SortedMap<Long, CartSummary> summaries) {
+    long collectCarts(long owner, long afterCartId, long nowMs, List<CartSummary> summaries) {
         CartStore store = tables.carts.store;
-        List<Integer> slots = new ArrayList<>();
+        List<CartKey> keys = new ArrayList<>();
         long lastCartId = Long.MAX_VALUE;
         for (OwnerIndex index : List.of(store.heldByOwner, store.soldByOwner)) {
-            int maxCount = slots.size() + CARTS_PER_STEP;
-            index.visitCarts(owner, afterCartId, slot -> slots.add(slot) && slots.size() < maxCount);
-            if (slots.size() == maxCount) {
-                store.loadCart(slots.getLast(), cart);
-                lastCartId = Math.min(lastCartId, cart.cartId);
+            int maxCount = keys.size() + CARTS_PER_STEP;
+            index.visitCarts(owner, afterCartId, slot -> {
+                store.loadCart(slot, cart);
+                // A step ends only between two IDs.
+                return (keys.size() < maxCount || keys.getLast().cartId == cart.cartId)
+                        && keys.add(new CartKey(cart.cartId, cart.createdAtMs, slot));
+            });
+            if (keys.size() >= maxCount) {
+                lastCartId = Math.min(lastCartId, keys.getLast().cartId);
             }
         }
-        for (int slot : slots) {
-            store.loadCart(slot, cart);
-            if (cart.cartId <= lastCartId && !hasExpired(nowMs)) {
+        keys.sort(Comparator.comparingLong(CartKey::cartId).thenComparingLong(CartKey::createdAtMs));
+        for (CartKey key : keys) {
+            if (key.cartId <= lastCartId && store.loadCart(key.slot, cart) && !hasExpired(nowMs)) {
                 addSummary(summaries);
             }
         }
@@ -175,12 +182,11 @@ final class CatalogReader {
                 || CartItems.hasExpiredItem(tables.events, cart);
     }
 
-    private void addSummary(SortedMap<Long, CartSummary> summaries) {
+    private void addSummary(List<CartSummary> summaries) {
         List<Item> items = CartItems.listItems(tables.events, cart, 0, true);
         if (!items.isEmpty()) {
             List<Long> scannedEvents = CartItems.listScannedEvents(tables.events, cart);
-            summaries.put(
-                    cart.cartId,
+            summaries.add(
                     new CartSummary(cart.cartId, cart.state, cart.version, cart.deadlineMs, items, scannedEvents));
         }
     }

@@ -26,6 +26,11 @@ final class CatalogTables {
     final Reservations reservations = new Reservations();
     LaneRunner laneRunner = (laneCount, lane) -> IntStream.range(0, laneCount).forEach(lane);
     volatile int clusterVersion = Epoch.FIRST_CLUSTER_VERSION;
+    long epochStartMs;
+
+    /** The current commands have succeeded on a voter, under any cluster version. So the most permissive rules apply. */
+    boolean isReplaying;
+
     private TableSizes sizes;
     private volatile int shardMask;
 

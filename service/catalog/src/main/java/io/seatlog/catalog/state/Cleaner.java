@@ -114,15 +114,12 @@ final class Cleaner {
     }
 
     private void removeIfInvisible(int slot, long watermarkMs) {
-        if (!tables.carts.store.loadCart(slot, cart) || cart.getVisibleUntilMs() > watermarkMs) {
+        if (!tables.carts.store.loadCart(slot, cart) || CartRetention.getRemovalMs(tables, cart) > watermarkMs) {
             return;
         }
-        for (int index = 0; index < cart.itemCount && cart.state != CartState.RELEASED; index++) {
+        for (int index = 0; index < cart.itemCount && cart.state == CartState.HELD; index++) {
             Event event = tables.events.getItemEvent(cart.items[index]);
-            if (cart.wasSold() && (!event.isArchived() || event.getTimeMs() > watermarkMs)) {
-                return;
-            }
-            if (cart.state == CartState.HELD && cart.deadlineMs > event.getTimeMs()) {
+            if (cart.deadlineMs > event.getTimeMs()) {
                 tables.events.changes.markEvent(event);
             }
         }

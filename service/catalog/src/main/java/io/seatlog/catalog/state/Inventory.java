@@ -86,6 +86,7 @@ public final class Inventory implements IncrementalStateMachine {
     public void startEpoch(Epoch epoch) {
         seats.startEpoch(epoch);
         catalog.setClusterVersion(epoch.clusterVersion());
+        catalog.setEpochStartMs(epoch.startMicros() / 1000);
         long capacitySeats = epoch.capacity().getOrDefault(CAPACITY_KEY, configuredCapacity);
         catalog.setCapacity(capacitySeats);
         catalog.growTables(capacitySeats);

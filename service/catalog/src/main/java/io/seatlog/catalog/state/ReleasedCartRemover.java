@@ -52,7 +52,7 @@ final class ReleasedCartRemover {
         carts.store.loadCart(slot, cart);
         if (cart.state != CartState.RELEASED) {
             deferredEntries.pushValue(CartIndex.createEntry(hash, slot));
-        } else if (cart.getVisibleUntilMs() <= watermarkMs) {
+        } else if (cart.getUnsoldVisibleUntilMs() <= watermarkMs) {
             carts.deleteCart(cart, freedSlots);
         }
     }

@@ -18,7 +18,7 @@ final class RemovalQueue {
     private long addedCount;
 
     void addCart(Cart cart) {
-        long interval = (cart.getVisibleUntilMs() >>> INTERVAL_SHIFT) + 1;
+        long interval = (cart.getUnsoldVisibleUntilMs() >>> INTERVAL_SHIFT) + 1;
         int index = (int) interval & (CACHE_SIZE - 1);
         if (cachedIntervals[index] != interval) {
             cachedIntervals[index] = interval;

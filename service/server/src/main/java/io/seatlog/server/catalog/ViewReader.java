@@ -126,13 +126,18 @@ public final class ViewReader {
                 callView(() -> view.listCarts(owner, request.getAfter(), limit + 1, asOfMillis));
         CartPage.Builder page = CartPage.newBuilder();
         int itemCount = 0;
+        long lastCartId = 0;
         for (CatalogView.CartSummary cart : carts) {
-            if (page.getCartsCount() == limit || itemCount >= MAX_PAGE_ITEMS) {
-                page.setNextAfter(carts.get(page.getCartsCount() - 1).cartId());
+            // The next page starts above an ID, so this one needs all carts of that ID.
+            if (cart.cartId() != lastCartId && (page.getCartsCount() >= limit || itemCount >= MAX_PAGE_ITEMS)) {
                 break;
             }
+            lastCartId = cart.cartId();
             itemCount += cart.items().size();
             page.addCarts(ViewMessages.convertCart(owner, cart));
+        }
+        if (carts.size() > Math.min(limit, page.getCartsCount())) {
+            page.setNextAfter(lastCartId);
         }
         return createAnswer(new ViewContent<>(page.build()), asOfMillis, maxStalenessMillis);
     }

@@ -2,14 +2,12 @@ package io.seatlog.server.feed;
 
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogResult;
-import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.ResultCodec;
 import io.seatlog.catalog.SoldCart;
 import io.seatlog.feed.Change;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A decoded change of events or carts. */
@@ -49,13 +47,9 @@ public record CatalogRecord(CatalogCommand command, CatalogResult result) {
     }
 
     List<SoldCart> listImportedCarts() {
-        if (command instanceof CatalogCommand.ImportCarts(List<SoldCart> carts)
-                && result instanceof CatalogResult.ImportResult imported) {
-            return IntStream.range(0, carts.size())
-                    .filter(index -> imported.statuses().get(index) == CatalogStatus.OK)
-                    .mapToObj(carts::get)
-                    .toList();
-        }
-        return List.of();
+        return command instanceof CatalogCommand.ImportCarts importCarts
+                        && result instanceof CatalogResult.ImportResult imported
+                ? imported.selectImportedCarts(importCarts)
+                : List.of();
     }
 }

@@ -17,8 +17,11 @@ import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.CatalogView;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.Section;
+import io.seatlog.catalog.SoldCart;
 import io.seatlog.catalog.state.Catalog;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +77,26 @@ class ViewReaderTest implements StateClock {
         assertThat(readLetters()).isEqualTo("HFFFFB");
         stateMillis++;
         assertThat(readLetters()).isEqualTo("FFFFFB");
+    }
+
+    @Test
+    void pagesOmitNoCartOfAnIdThatWasSoldSeveralTimes() throws Exception {
+        for (long eventId = 11; eventId <= 13; eventId++) {
+            executeCommand(new CatalogCommand.CreateEvent(eventId, List.of(Section.createGeneral(2))));
+            List<Item> items = List.of(Item.ofCount(eventId, 0, 1));
+            executeCommand(
+                    new CatalogCommand.ImportCarts(List.of(new SoldCart(1, 42, items), new SoldCart(2, 42, items))));
+            stateMillis += Duration.ofDays(3).toMillis();
+        }
+        List<Long> cartIds = new ArrayList<>();
+        var request = ListCartsRequest.newBuilder().setOwner(42).setLimit(1);
+        do {
+            CartPage page = reader.listCarts(request.build()).content().getMessage();
+            page.getCartsList().forEach(cart -> cartIds.add(cart.getCartId()));
+            request.setAfter(page.getNextAfter());
+        } while (request.getAfter() != 0);
+
+        assertThat(cartIds).containsExactly(1L, 1L, 1L, 2L, 2L, 2L);
     }
 
     @Test
