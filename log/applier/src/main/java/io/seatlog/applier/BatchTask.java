@@ -173,6 +173,10 @@ final class BatchTask {
                 outcome = judgeRequestTime(idHigh, table);
                 // Timestamps can decrease, so an ID that is in the future now may have executed.
                 boolean isEmpty = outcome == EXPIRED || (outcome == IN_FUTURE && !table.hasBucket(idHigh));
+                if (outcome == EXECUTED && table.isReplayed(idHigh)) {
+                    // Only a stored result is known to be the first.
+                    outcome = EXPIRED;
+                }
                 index = isEmpty ? null : table.getOrCreateBucket(idHigh).getOrCreateIndex(idHigh);
             }
             outcomes[entry] = outcome;

@@ -7,6 +7,7 @@ import io.seatlog.command.CorruptedStateException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** An immutable set of {@link TimeBucket} numbers. To bound its size, it may contain more numbers than were added. */
 final class BucketRanges {
@@ -46,17 +47,24 @@ final class BucketRanges {
     }
 
     BucketRanges addNumber(long number) {
-        int index = countBoundsThrough(number);
-        if (index % 2 == 1) {
-            return this;
-        }
+        return containsNumber(number) ? this : addRange(number, number + 1);
+    }
+
+    /** @param end exclusive, and above {@code start} */
+    BucketRanges addRange(long start, long end) {
         verifyRanges();
-        long[] newBounds = new long[bounds.length + 2];
-        System.arraycopy(bounds, 0, newBounds, 0, index);
-        newBounds[index] = number;
-        newBounds[index + 1] = number + 1;
-        System.arraycopy(bounds, index, newBounds, index + 2, bounds.length - index);
-        return new BucketRanges(closeGaps(newBounds));
+        int keptHeadCount = countBoundsThrough(start - 1);
+        int tailStart = countBoundsThrough(end);
+        LongStream.Builder newBounds = LongStream.builder();
+        Arrays.stream(bounds, 0, keptHeadCount).forEach(newBounds);
+        if (keptHeadCount % 2 == 0) {
+            newBounds.add(start);
+        }
+        if (tailStart % 2 == 0) {
+            newBounds.add(end);
+        }
+        Arrays.stream(bounds, tailStart, bounds.length).forEach(newBounds);
+        return new BucketRanges(closeGaps(newBounds.build().toArray()));
     }
 
     /** Returns the numbers below {@code end}. */

@@ -157,6 +157,25 @@ public final class CommandApplier {
         return expiredBuckets.listTimeRanges();
     }
 
+    /** Undoes {@link #finishPartialReplay}, so that the same history can continue. */
+    public void startPartialReplay() {
+        table.setReplayedEndNumber(0);
+    }
+
+    /**
+     * Ends a replay that has omitted some commands with timestamps in {@code (afterMicros, throughMicros]}. Each request ID that
+     * such a command can have is expired from now on, unless it has a result.
+     *
+     * @return the time below which that applies, in Unix milliseconds
+     */
+    public long finishPartialReplay(long afterMicros, long throughMicros) {
+        long endNumber = (throughMicros + FutureRequestId.MAX_LEAD_MICROS) / TimeBucket.DURATION_MICROS + 1;
+        table.setReplayedEndNumber(endNumber);
+        table.recordExpiredBuckets(
+                Math.max(0, afterMicros - retryWindowMicros) / TimeBucket.DURATION_MICROS, endNumber);
+        return endNumber * TimeBucket.DURATION_MICROS / 1000;
+    }
+
     /** Returns what a command with a result of {@code resultBytes} adds to {@link #getTableBytes}. */
     public static int estimateEntryBytes(int resultBytes) {
         return EntryChunks.countEntryBytes(resultBytes) + INDEX_BYTES_PER_ENTRY;
@@ -221,7 +240,8 @@ public final class CommandApplier {
                 table.getFirstRetainedNumber(),
                 1 + stateMachineParts.size(),
                 table.getExpiredBuckets(),
-                table.getRewoundBuckets());
+                table.getRewoundBuckets(),
+                table.getReplayedEndNumber());
         List<byte[]> parts = new ArrayList<>();
         parts.add(header.encodeHeader());
         parts.addAll(stateMachineParts);
@@ -275,6 +295,7 @@ public final class CommandApplier {
                 header.expiredBuckets(),
                 header.rewoundBuckets(),
                 header.isUnchecked() ? UncheckedChunks.convertChunks(chunks) : chunks);
+        table.setReplayedEndNumber(header.replayedEndNumber());
     }
 
     private DeduplicationTable createEmptyTable() {

@@ -28,6 +28,8 @@ final class DeduplicationTable {
     /** The buckets that had expired before a rewind. Their request IDs stay expired, whatever the timestamp. */
     private final BucketRanges rewoundBuckets;
 
+    private long replayedEndNumber;
+
     /** Creates a table that holds {@code chunks}, which come from {@link #captureChunks}. */
     DeduplicationTable(
             long hashSeed,
@@ -57,7 +59,8 @@ final class DeduplicationTable {
     }
 
     private int computeFieldCheck() {
-        return CheckValues.finishCheck(CheckValues.addWord(CheckValues.startCheck(hashSeed), firstRetainedNumber));
+        long state = CheckValues.addWord(CheckValues.startCheck(hashSeed), firstRetainedNumber);
+        return CheckValues.finishCheck(CheckValues.addWord(state, replayedEndNumber));
     }
 
     /** A damaged key that misdirects the search is the floor or the ceiling of {@code number}. */
@@ -97,6 +100,25 @@ final class DeduplicationTable {
 
     boolean isExpiredByRewind(long idHigh) {
         return rewoundBuckets.containsNumber(TimeBucket.getNumberOfId(idHigh));
+    }
+
+    /** Returns true if the ID may have executed without having an entry, since a replay has omitted the failed commands. */
+    boolean isReplayed(long idHigh) {
+        return TimeBucket.getNumberOfId(idHigh) < replayedEndNumber;
+    }
+
+    long getReplayedEndNumber() {
+        return replayedEndNumber;
+    }
+
+    void setReplayedEndNumber(long number) {
+        verifyFields();
+        replayedEndNumber = number;
+        fieldCheck = computeFieldCheck();
+    }
+
+    void recordExpiredBuckets(long startNumber, long endNumber) {
+        expiredBuckets = expiredBuckets.addRange(startNumber, endNumber);
     }
 
     void recordExpiredId(long idHigh) {

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param isUnchecked whether the snapshot is from a release without check values
  * @param firstChunkIndex the index of the table's first part; those of the state machine precede it
+ * @param replayedEndNumber see {@link DeduplicationTable#isReplayed}; encoded only if it is not 0
  */
 record SnapshotHeader(
         boolean isUnchecked,
@@ -17,7 +18,8 @@ record SnapshotHeader(
         long firstRetainedNumber,
         int firstChunkIndex,
         BucketRanges expiredBuckets,
-        BucketRanges rewoundBuckets) {
+        BucketRanges rewoundBuckets,
+        long replayedEndNumber) {
     /**
      * Versions 1 and 2 have no check values, and version 1 no record of the buckets that have expired. There is no
      * version 3, which one flipped bit would turn into either.
@@ -26,7 +28,13 @@ record SnapshotHeader(
 
     SnapshotHeader withFirstChunkIndex(int index) {
         return new SnapshotHeader(
-                isUnchecked, retryWindowMicros, firstRetainedNumber, index, expiredBuckets, rewoundBuckets);
+                isUnchecked,
+                retryWindowMicros,
+                firstRetainedNumber,
+                index,
+                expiredBuckets,
+                rewoundBuckets,
+                replayedEndNumber);
     }
 
     byte[] encodeHeader() {
@@ -37,6 +45,9 @@ record SnapshotHeader(
         header.writeVarint(firstChunkIndex - 1);
         expiredBuckets.encodeRanges(header);
         rewoundBuckets.encodeRanges(header);
+        if (replayedEndNumber != 0) {
+            header.writeVarint(replayedEndNumber);
+        }
         return CheckValues.appendCheck(header.toByteArray());
     }
 
@@ -69,6 +80,7 @@ record SnapshotHeader(
                 firstRetainedNumber,
                 1 + (int) stateMachinePartCount,
                 version == 1 ? BucketRanges.createPrefix(firstRetainedNumber) : BucketRanges.decodeRanges(header),
-                version == 1 ? BucketRanges.EMPTY : BucketRanges.decodeRanges(header));
+                version == 1 ? BucketRanges.EMPTY : BucketRanges.decodeRanges(header),
+                header.getRemaining() > Integer.BYTES ? header.readVarint() : 0);
     }
 }

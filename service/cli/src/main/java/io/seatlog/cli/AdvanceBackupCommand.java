@@ -1,6 +1,5 @@
 package io.seatlog.cli;
 
-import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.feed.FeedBackups;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,8 +41,15 @@ final class AdvanceBackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         BackupCommand.checkOutputFile(outputFile);
-        BackupFile advanced = FeedBackups.advanceBackup(file, feedDirectory, time, outputFile);
-        spec.commandLine().getOut().printf("Wrote %s: %s%n", outputFile, VerifyBackupCommand.formatText(advanced));
+        FeedBackups.AdvancedBackup advanced = FeedBackups.advanceBackup(file, feedDirectory, time, outputFile);
+        spec.commandLine()
+                .getOut()
+                .printf("Wrote %s: %s%n", outputFile, VerifyBackupCommand.formatText(advanced.file()));
+        spec.commandLine()
+                .getOut()
+                .printf(
+                        "A request ID from before %s gets its stored result, or else REQUEST_EXPIRED%n",
+                        advanced.requestEnd());
         return ExitCode.OK;
     }
 }

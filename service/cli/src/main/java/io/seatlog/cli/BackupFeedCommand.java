@@ -1,16 +1,29 @@
 package io.seatlog.cli;
 
+import io.seatlog.client.ClientCredentials;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.feed.FeedBackups;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-@Command(name = "backup-feed", description = "Add the changes that a directory lacks to it, from the replicas' disks.")
+@Command(
+        name = "backup-feed",
+        description = "Verify an archive of the change feed, and add what it lacks from the replicas' disks.",
+        exitCodeListHeading = "Exit codes:%n",
+        exitCodeList = {
+            "0:The archive is intact, and has no gap",
+            "1:It lacks changes, or another error",
+            "2:Invalid input",
+            "4:Too few replicas have answered"
+        })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class BackupFeedCommand extends ClientCommand {
     @Parameters(paramLabel = "DIRECTORY", description = "The archive to create or continue.")
@@ -18,25 +31,56 @@ final class BackupFeedCommand extends ClientCommand {
 
     @Override
     public Integer call() throws IOException {
-        FeedBackups.ArchiveSummary summary =
-                FeedBackups.updateArchive(connection.loadConfig(), connection.loadReplicas(), directory);
+        ClusterConfig config = connection.loadConfig();
+        List<ReplicaConfig> replicas = connection.loadReplicas();
+        FeedBackups.ArchiveSummary summary = FeedBackups.updateArchive(
+                config.clusterId(),
+                replicas,
+                connection.loadCredentials()::createChannelBuilder,
+                connection.getTimeout(),
+                directory);
+        printSummary(summary);
+        summary.repairedSpans().forEach(span -> output.printError("replaced the damaged " + describeSpan(span)));
+        summary.failures()
+                .forEach((name, status) ->
+                        output.printError(name + " has not answered: " + ReplicaProbe.describeFailure(status)));
+        // Each change is on the disks of f + 1 replicas.
+        int maxFailureCount = Math.min(config.getMaxFailures(), replicas.size() - 1);
+        if (summary.failures().size() > maxFailureCount) {
+            output.printError("%d of %d replicas have not answered, so %s may lack changes"
+                    .formatted(summary.failures().size(), replicas.size(), directory));
+            return summary.failures().values().stream().anyMatch(ClientCredentials::isCredentialFailure)
+                    ? ExitCode.ERROR
+                    : ExitCode.REFUSED;
+        }
+        if (summary.spans().isEmpty() && summary.missingSpans().isEmpty()) {
+            output.printError("no replica has offered any changes; see 'seatlog status'");
+            return ExitCode.REFUSED;
+        }
+        summary.missingSpans().forEach(span -> output.printError(directory + " lacks the " + describeSpan(span)));
+        if (!summary.missingSpans().isEmpty()) {
+            output.printError(
+                    "run the command again; if no replica has them any longer, start a new archive and take a backup");
+            return ExitCode.ERROR;
+        }
+        return ExitCode.OK;
+    }
+
+    private void printSummary(FeedBackups.ArchiveSummary summary) {
         var text = new StringBuilder(String.format(Locale.ROOT, "%s has %,d bytes", directory, summary.byteCount()));
         ObjectNode json = OutputOptions.createJsonObject().put("bytes", summary.byteCount());
         ArrayNode ranges = json.putArray("ranges");
         for (FeedBackups.Span span : summary.spans()) {
-            text.append("\nchanges from ")
-                    .append(span.after().equals(Instant.EPOCH) ? "the start" : span.after())
-                    .append(" to ")
-                    .append(span.through());
+            text.append('\n').append(describeSpan(span));
             ranges.addObject()
                     .put("afterMs", span.after().toEpochMilli())
                     .put("throughMs", span.through().toEpochMilli());
         }
         output.printResult(text.toString(), json);
-        if (!summary.isComplete()) {
-            output.printError("a transfer or a write has failed; run the command again to continue");
-            return ExitCode.ERROR;
-        }
-        return ExitCode.OK;
+    }
+
+    private static String describeSpan(FeedBackups.Span span) {
+        return "changes from " + (span.after().equals(Instant.EPOCH) ? "the start" : span.after()) + " to "
+                + span.through();
     }
 }

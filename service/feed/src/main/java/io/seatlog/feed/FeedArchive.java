@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.io.IOException;
@@ -23,33 +24,20 @@ import java.util.function.Supplier;
 public final class FeedArchive {
     private static final String LOCK_FILE = "archive.lock";
 
-    /** @param missingRanges what a replica that answered has, and did not deliver */
-    public record Update(ImmutableRangeSet<Long> coverage, RangeSet<Long> missingRanges, long byteCount) {}
+    /**
+     * @param coverage what is verified
+     * @param missingRanges the rest of the span of all that the archive has had, or a replica has offered
+     * @param repairedRanges what was damaged, and has been copied again
+     */
+    public record Update(
+            RangeSet<Long> coverage, RangeSet<Long> missingRanges, RangeSet<Long> repairedRanges, long byteCount) {}
 
     private FeedArchive() {}
 
-    /** Changes no file, so it also reads the directory of a running replica. */
-    public static SegmentMap openSegments(Path directory, UUID clusterId, ChangeSchema schema) throws IOException {
-        var segments = new SegmentMap();
-        for (Path file : FeedStore.listSegmentFiles(directory)) {
-            Segment segment = Segment.loadSegment(file, clusterId, schema);
-            if (segment != null) {
-                segments.addRange(segment.getRange(), segment);
-            }
-        }
-        return segments;
-    }
-
-    /** Adds every range that one of {@code replicas} has on disk and {@code directory} lacks. */
+    /** Reads every page, and adds each range that one of {@code replicas} has on disk and {@code directory} lacks. */
     public static Update updateArchive(
             Path directory, UUID clusterId, Supplier<ChangeSchema> schemas, List<FeedPeer> replicas)
             throws IOException {
-        PeerReports reports = collectReports(replicas);
-        RangeSet<Long> missingRanges = TreeRangeSet.create();
-        reports.reportsByPeer().values().forEach(report -> missingRanges.addAll(report.durableRanges()));
-        if (missingRanges.isEmpty()) {
-            throw new IOException("none of " + replicas + " serves its change feed");
-        }
         Path lockFile = Files.createDirectories(directory).resolve(LOCK_FILE);
         if (!Files.exists(lockFile) && !FeedStore.listSegmentFiles(directory).isEmpty()) {
             throw new IllegalArgumentException(
@@ -60,16 +48,47 @@ public final class FeedArchive {
             if (lock == null) {
                 throw new IOException("another process is writing " + directory);
             }
+            FeedDirectory content = FeedDirectory.loadDirectory(directory, clusterId, schemas.get());
+            ImmutableRangeSet<Long> indexedRanges = content.getIndexedRanges();
+            // The store replaces the index of a truncated segment, which is the evidence of its former end.
+            content.extendSpan(indexedRanges);
             var store = new FeedStore(new FeedOptions(
                     directory, clusterId, schemas, 0, Long.MAX_VALUE, ChronoUnit.FOREVER.getDuration()));
+            SegmentMap segments = store.getSegmentMap();
+            removeDamagedPages(segments, directory);
+            RangeSet<Long> damagedRanges = indexedRanges.difference(segments.getCoverage());
+
+            PeerReports reports = collectReports(replicas);
+            for (FeedPeer.Report report : reports.reportsByPeer().values()) {
+                content.extendSpan(report.durableRanges());
+            }
+            RangeSet<Long> missingRanges = TreeRangeSet.create(content.getSpan());
             var filler = new GapFiller(store, () -> false);
             do {
                 store.checkFreeSpace();
-                missingRanges.removeAll(store.getSegmentMap().getCoverage());
+                missingRanges.removeAll(segments.getCoverage());
                 // A head this far ahead makes one slice of each range.
             } while (filler.fillSlice(missingRanges, reports, Long.MAX_VALUE));
-            missingRanges.removeAll(store.getSegmentMap().getCoverage());
-            return new Update(store.getSegmentMap().getCoverage(), missingRanges, store.countBytes());
+            ImmutableRangeSet<Long> coverage = segments.getCoverage();
+            missingRanges.removeAll(coverage);
+            return new Update(coverage, missingRanges, coverage.intersection(damagedRanges), store.countBytes());
+        }
+    }
+
+    /** A failed read removes its page from the coverage. */
+    private static void removeDamagedPages(SegmentMap segments, Path directory) throws IOException {
+        for (long cursorMicros = 0; ; ) {
+            RangeSet<Long> unreadRanges = segments.getCoverage().subRangeSet(Range.greaterThan(cursorMicros));
+            if (unreadRanges.isEmpty()) {
+                return;
+            }
+            cursorMicros = unreadRanges.span().lowerEndpoint();
+            for (ChangeBlock page; (page = segments.readPage(cursorMicros + 1)) != null; ) {
+                cursorMicros = page.throughMicros();
+            }
+            if (segments.getCoverage().contains(cursorMicros + 1)) {
+                throw new IOException("cannot read the rank " + (cursorMicros + 1) + " in " + directory);
+            }
         }
     }
 

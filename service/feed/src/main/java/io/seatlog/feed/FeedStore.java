@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class FeedStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(FeedStore.class);
     private static final String FLOOR_FILE = "floor";
-    private static final String DIVERGED_FILE = "diverged";
+    static final String DIVERGED_FILE = "diverged";
     private static final long MAX_RESERVED_BYTES = 2L << 30;
     private static final int DISK_BYTES_PER_RESERVED_BYTE = 20;
 

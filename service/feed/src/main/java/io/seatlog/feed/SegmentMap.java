@@ -124,7 +124,7 @@ public final class SegmentMap {
         // Retention may have deleted it during the read.
         if (Files.exists(file) || findSegment(rankMicros) != null) {
             LOGGER.error(
-                    "Cannot read the ranks {} of {}: {}. Peers will replace them.",
+                    "Cannot read the ranks {} of {}: {}. They must be copied from a replica again.",
                     damagedRange,
                     file,
                     cause.toString());

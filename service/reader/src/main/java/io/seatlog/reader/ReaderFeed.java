@@ -19,10 +19,16 @@ final class ReaderFeed implements FeedHost, AutoCloseable {
     private final FeedServices services;
     private final ReaderClock clock;
 
-    ReaderFeed(ClusterConfig config, Path directory, ReaderClock clock, IntSupplier getSeatCount) {
+    ReaderFeed(
+            ClusterConfig config,
+            Path directory,
+            ReaderClock clock,
+            IntSupplier getSeatCount,
+            CredentialSource credentials) {
         this.clock = clock;
         feed = FeedServices.createFeed(config, directory);
-        peers = new FeedPeers(config, feed);
+        peers = new FeedPeers(
+                config, feed, (host, port) -> credentials.loadCredentials().createChannelBuilder(host, port));
         services = new FeedServices(config, feed, this, getSeatCount);
         feed.startFeed();
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
@@ -25,33 +26,49 @@ import io.seatlog.feed.FeedPeer;
 import io.seatlog.server.connection.ClientSecurity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reaches another replica's feed at its gRPC port, with the cluster's first token. Thread-safe. */
+/** Reaches a replica's feed at its gRPC port. Thread-safe. */
 public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
-    private static final long REPORT_TIMEOUT_SECONDS = 2;
+    /** Provides the credentials. It is called for each new connection, so they can rotate. */
+    @FunctionalInterface
+    public interface ChannelBuilderFactory {
+        NettyChannelBuilder createChannelBuilder(String host, int port) throws IOException;
+    }
+
+    /** @param onReportStatus receives the status with which each request for a report ends, also OK */
+    record Options(
+            UUID clusterId,
+            ChannelBuilderFactory channelBuilders,
+            Duration reportTimeout,
+            BiConsumer<ReplicaConfig, Status> onReportStatus) {}
+
     private static final long BLOCK_TIMEOUT_SECONDS = 10;
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
-    private final ClusterConfig config;
+    private final Options options;
     private final ReplicaConfig replica;
     private final EventLoopGroup eventLoops;
     private @Nullable ManagedChannel channel;
     private boolean isClosed;
 
     /** @param eventLoops for NIO channels */
-    public GrpcFeedPeer(ClusterConfig config, ReplicaConfig replica, EventLoopGroup eventLoops) {
-        this.config = config;
+    GrpcFeedPeer(Options options, ReplicaConfig replica, EventLoopGroup eventLoops) {
+        this.options = options;
         this.replica = replica;
         this.eventLoops = eventLoops;
     }
 
     private synchronized ManagedChannel getChannel() throws IOException {
         if (isClosed) {
-            throw new IOException("the connection to " + replica.name() + " is closed");
+            throw new ClosedChannelException();
         }
         if (channel == null) {
             channel = createChannel();
@@ -60,16 +77,24 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
     }
 
     private ManagedChannel createChannel() throws IOException {
-        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(replica.host(), replica.grpcPort())
+        return options.channelBuilders
+                .createChannelBuilder(replica.host(), replica.grpcPort())
                 .eventLoopGroup(eventLoops)
                 .channelType(NioSocketChannel.class)
                 .directExecutor()
                 .proxyDetector(_ -> null)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 // A block has all changes of a rank.
-                .maxInboundMessageSize(Integer.MAX_VALUE);
+                .maxInboundMessageSize(Integer.MAX_VALUE)
+                .build();
+    }
+
+    /** Uses the cluster's first token, as a voter does. */
+    static NettyChannelBuilder createVoterChannelBuilder(ClusterConfig config, String host, int port)
+            throws IOException {
+        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(host, port);
         if (config.security().isEmpty()) {
-            return builder.usePlaintext().build();
+            return builder.usePlaintext();
         }
         SecurityConfig security = config.security().get();
         var headers = new Metadata();
@@ -79,8 +104,7 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
         return builder.sslContext(GrpcSslContexts.forClient()
                         .trustManager(security.getAuthorityFile().toFile())
                         .build())
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
-                .build();
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
     }
 
     /** A new channel reads the rotated credentials, and has no backoff. A transfer on the old one continues. */
@@ -96,26 +120,32 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
         ManagedChannel usedChannel;
         try {
             usedChannel = getChannel();
+        } catch (ClosedChannelException exception) {
+            return CompletableFuture.failedFuture(exception);
         } catch (IOException | IllegalArgumentException exception) {
+            options.onReportStatus.accept(
+                    replica, Status.UNAUTHENTICATED.withDescription("cannot load the credentials: " + exception));
             return CompletableFuture.failedFuture(exception);
         }
         var response = new CompletableFuture<FeedReport>();
         FeedReplicationGrpc.newStub(usedChannel)
-                .withDeadlineAfter(REPORT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .withDeadlineAfter(options.reportTimeout)
                 .getFeedReport(
                         GetFeedReportRequest.newBuilder()
-                                .setClusterId(config.clusterId().toString())
+                                .setClusterId(options.clusterId.toString())
                                 .setNeededMicros(neededMicros)
                                 .build(),
                         new StreamObserver<>() {
                             @Override
                             public void onNext(FeedReport report) {
+                                options.onReportStatus.accept(replica, Status.OK);
                                 response.complete(report);
                             }
 
                             @Override
                             public void onError(Throwable failure) {
                                 retireChannel(usedChannel);
+                                options.onReportStatus.accept(replica, Status.fromThrowable(failure));
                                 response.completeExceptionally(failure);
                             }
 
@@ -138,7 +168,7 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
     @Override
     public void fetchBlocks(Range<Long> range, BlockSink sink) throws IOException {
         var request = ReadFeedBlocksRequest.newBuilder()
-                .setClusterId(config.clusterId().toString())
+                .setClusterId(options.clusterId.toString())
                 .setAfterMicros(range.lowerEndpoint())
                 .setThroughMicros(range.upperEndpoint())
                 .build();

@@ -50,18 +50,21 @@ public final class StateReplayer {
     private final Queue<RecordedResult> recordedResults = new ArrayDeque<>();
     private @Nullable CommandApplier applier;
     private long cursorMicros;
+    private final long startMicros;
     private long batchTimestampMicros;
     private long batchMaxLagMillis;
 
     /** Replaces the state of {@code inventory}, which must not execute any command afterwards, with a backup's. */
     public StateReplayer(Inventory inventory, BackupHeader header, List<byte[]> parts) {
         this.inventory = inventory;
-        cursorMicros = header.getWatermarkMicros();
+        startMicros = header.getWatermarkMicros();
+        cursorMicros = startMicros;
         inventory.setResultSource(this::takeRecordedResult);
         applier = new CommandApplier(
                 BackupFile.createStateMachine(inventory, BackupFile.getClusterVersion(header)),
                 header.getRetryWindowMs() * 1000);
         applier.restoreSnapshot(parts);
+        applier.startPartialReplay();
 
         // The voters have checked each change against the capacity, which may have grown since the backup.
         inventory.getCatalog().setCapacity(Long.MAX_VALUE / 2);
@@ -77,6 +80,16 @@ public final class StateReplayer {
      */
     public void dropRequestIds() {
         applier = null;
+    }
+
+    /**
+     * Prepares the state for a cluster. The feed lacks the failed commands, whose retries must not execute there.
+     *
+     * @return the time below which a request ID without a result is expired, in Unix milliseconds
+     */
+    public long expireUnknownRequestIds() {
+        checkState(applier != null, "the request IDs were dropped");
+        return applier.finishPartialReplay(startMicros, cursorMicros);
     }
 
     /** Returns the parts of a backup at the cursor, in which the applied requests are deduplicated too. */

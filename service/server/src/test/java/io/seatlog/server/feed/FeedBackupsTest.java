@@ -4,11 +4,23 @@ import static io.seatlog.server.feed.FeedFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.api.backup.BackupHeader;
+import io.seatlog.applier.CommandApplier;
+import io.seatlog.applier.RequestTimeRange;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.Section;
+import io.seatlog.catalog.state.Inventory;
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Outcome;
 import io.seatlog.replica.Backup;
+import io.seatlog.seats.SeatCommands;
+import io.seatlog.seats.SeatOperation;
+import io.seatlog.seats.SeatState;
 import io.seatlog.server.backup.BackupFile;
+import io.seatlog.server.backup.BackupParts;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -36,8 +48,68 @@ class FeedBackupsTest {
         }
 
         BackupFile advanced = FeedBackups.advanceBackup(
-                source, directory.resolve("feed"), null, directory.resolve("advanced.backup"));
+                        source, directory.resolve("feed"), null, directory.resolve("advanced.backup"))
+                .file();
 
         assertThat(advanced.header().getCatalogSeats()).isEqualTo(100);
+    }
+
+    @Test
+    void retryAfterARestoreGetsItsFirstResultOrIsExpired(@TempDir Path directory) throws Exception {
+        Path source = directory.resolve("source.backup");
+        Batch failedRefund;
+        Batch purchase;
+        try (var replica = new FeedFixture(directory, 0)) {
+            replica.executeCommand(SECOND, SeatOperation.HOLD, 42, 1);
+            BackupHeader header = BackupHeader.newBuilder()
+                    .setSeatCount(1_000_000)
+                    .setRetryWindowMs(3_600_000)
+                    .setClusterId(new UUID(1, 2).toString())
+                    .setHorizonMicros(SECOND)
+                    .build();
+            BackupFile.writeFile(
+                    source, BackupFile.createChunks(header, new Backup(SECOND, replica.applier.captureSnapshot())));
+            failedRefund = replica.addCommand(new BatchBuilder(), SeatOperation.REFUND, 42, 1)
+                    .build();
+            purchase = replica.addCommand(new BatchBuilder(), SeatOperation.PURCHASE, 42, 1)
+                    .build();
+            replica.executeBatch(2 * SECOND, failedRefund, null);
+            replica.executeBatch(4 * SECOND, purchase, null);
+            replica.moveToDisk(4 * SECOND);
+        }
+        // The first step must not expire the purchase for the second.
+        Path feed = directory.resolve("feed");
+        FeedBackups.advanceBackup(source, feed, Instant.ofEpochSecond(3), directory.resolve("first.backup"));
+        FeedBackups.AdvancedBackup advanced = FeedBackups.advanceBackup(
+                directory.resolve("first.backup"), feed, null, directory.resolve("second.backup"));
+
+        Inventory inventory = FeedFixture.createInventory();
+        var restored = new CommandApplier(inventory, 3600 * SECOND);
+        restored.restoreSnapshot(new BackupParts(advanced.file().path()));
+        // The rule also outlasts a restart.
+        restored.restoreSnapshot(List.copyOf(restored.captureSnapshot()));
+
+        assertThat(restored.applyBatch(failedRefund, 5 * SECOND, null).getOutcome(0))
+                .isEqualTo(Outcome.REQUEST_EXPIRED);
+        assertThat(restored.applyBatch(purchase, 5 * SECOND, null).getOutcome(0))
+                .isEqualTo(Outcome.DUPLICATE);
+        assertThat(inventory.getSeats().getStoredSeat(1).state()).isEqualTo(SeatState.SOLD);
+        long endMillis = advanced.requestEnd().toEpochMilli();
+        assertThat(endMillis).isBetween(14_000L, 14_500L);
+        assertThat(restored.applyBatch(createRead(endMillis - 1), 15 * SECOND, null)
+                        .getOutcome(0))
+                .isEqualTo(Outcome.REQUEST_EXPIRED);
+        assertThat(restored.applyBatch(createRead(endMillis), 15 * SECOND, null).getOutcome(0))
+                .isEqualTo(Outcome.EXECUTED);
+        assertThat(restored.resetWatermark(Long.MAX_VALUE, Long.MAX_VALUE))
+                .containsExactly(new RequestTimeRange(0, endMillis));
+    }
+
+    private static Batch createRead(long requestMillis) {
+        var payload = new ByteWriter(16);
+        SeatCommands.writePayload(payload, SeatOperation.READ, 0, 0);
+        return new BatchBuilder()
+                .addCommand(requestMillis << 16 | 0x7000, 1, new long[] {1}, 1, payload)
+                .build();
     }
 }

@@ -1,0 +1,169 @@
+package io.seatlog.feed;
+
+import static io.seatlog.feed.TestCommands.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.common.collect.Range;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A replica has the seconds 1 to 6, and its archive has them in two segments. */
+@Timeout(60)
+class FeedArchiveTest {
+    enum Damage {
+        FLIPPED_HEADER,
+        FLIPPED_FIRST_BLOCK,
+        FLIPPED_LAST_BLOCK,
+        TRUNCATED,
+        EMPTIED;
+
+        void damageFile(Path file) throws IOException {
+            byte[] bytes = Files.readAllBytes(file);
+            switch (this) {
+                case FLIPPED_HEADER -> bytes[10] ^= 1;
+                case FLIPPED_FIRST_BLOCK -> bytes[Segment.encodeHeader(TestFeed.CLUSTER_ID).length] ^= 1;
+                case FLIPPED_LAST_BLOCK -> bytes[bytes.length - 1] ^= 1;
+                case TRUNCATED -> bytes = Arrays.copyOf(bytes, bytes.length - 1);
+                case EMPTIED -> bytes = new byte[0];
+            }
+            Files.write(file, bytes);
+        }
+    }
+
+    @TempDir
+    Path directory;
+
+    private TestFeed replica;
+    private Path archive;
+
+    @BeforeEach
+    void createArchive() throws Exception {
+        archive = directory.resolve("archive");
+        replica = new TestFeed(directory.resolve("feed"));
+        for (int second = 1; second <= 6; second++) {
+            replica.writeSeconds(second, second);
+            if (second % 3 == 0) {
+                assertThat(updateArchive().missingRanges().asRanges()).isEmpty();
+            }
+        }
+    }
+
+    @AfterEach
+    void closeReplica() {
+        replica.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void damagedSegmentIsReportedUntilItIsCopiedAgain(Damage damage) throws Exception {
+        damage.damageFile(findLastSegment(archive));
+        assertThatIllegalArgumentException().isThrownBy(() -> readAllIds(archive));
+
+        replica.isReachable = false;
+        for (int run = 0; run < 2; run++) {
+            assertThat(updateArchive().missingRanges().asRanges()).isNotEmpty();
+            assertThatIllegalArgumentException().isThrownBy(() -> readAllIds(archive));
+        }
+
+        replica.isReachable = true;
+        assertThat(updateArchive().missingRanges().asRanges()).isEmpty();
+        assertThat(readAllIds(archive)).isEqualTo(TestFeed.listExpectedIds(1, 6));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void archiveOfAnEarlierReleaseIsRepaired(Damage damage) throws Exception {
+        Files.delete(archive.resolve("archive.span"));
+        damage.damageFile(findLastSegment(archive));
+        assertThatIllegalArgumentException().isThrownBy(() -> readAllIds(archive));
+
+        assertThat(updateArchive().repairedRanges().asRanges()).isNotEmpty();
+        assertThat(readAllIds(archive)).isEqualTo(TestFeed.listExpectedIds(1, 6));
+        assertThat(updateArchive().repairedRanges().asRanges()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void damageInALastSegmentWithoutIndexIsNotTheEnd(Damage damage) throws Exception {
+        Path segment = findLastSegment(archive);
+        Files.delete(archive.resolve("archive.span"));
+        Files.delete(Segment.getIndexPath(segment));
+        assertThat(readAllIds(archive)).isEqualTo(TestFeed.listExpectedIds(1, 6));
+
+        damage.damageFile(segment);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readAllIds(archive))
+                .withMessageContaining(segment + " is damaged");
+    }
+
+    @Test
+    void deletedLastSegmentIsNotTheEnd() throws Exception {
+        Path segment = findLastSegment(archive);
+        Files.delete(segment);
+        Files.delete(Segment.getIndexPath(segment));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readAllIds(archive))
+                .withMessageContaining("lacks the changes after");
+    }
+
+    @Test
+    void rangeThatNoReplicaHasIsMissing() throws Exception {
+        replica.close();
+        replica = new TestFeed(directory.resolve("new-feed"));
+        replica.restoreSnapshot(8);
+        replica.writeSeconds(9, 9);
+
+        assertThat(updateArchive().missingRanges().encloses(Range.openClosed(7 * SECOND, 8 * SECOND)))
+                .isTrue();
+    }
+
+    @Test
+    void directoryOfARunningReplicaIsReadUnlessItHasDiverged() throws Exception {
+        Path feedDirectory = directory.resolve("feed");
+        assertThat(readAllIds(feedDirectory)).isEqualTo(TestFeed.listExpectedIds(1, 6));
+
+        replica.feed.markDiverged();
+        TestFeed.waitUntil(() -> Files.exists(feedDirectory.resolve(FeedStore.DIVERGED_FILE)));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readAllIds(feedDirectory))
+                .withMessageContaining("diverged");
+    }
+
+    private FeedArchive.Update updateArchive() throws IOException {
+        return FeedArchive.updateArchive(archive, TestFeed.CLUSTER_ID, TestCommands::new, List.of(replica));
+    }
+
+    private static Path findLastSegment(Path feedDirectory) throws IOException {
+        return FeedStore.listSegmentFiles(feedDirectory).getLast();
+    }
+
+    /** Reads to the end, as a restore does. */
+    private static List<Long> readAllIds(Path feedDirectory) throws IOException {
+        var content = FeedDirectory.loadDirectory(feedDirectory, TestFeed.CLUSTER_ID, new TestCommands());
+        List<Long> ids = new ArrayList<>();
+        for (long cursorMicros = 0; cursorMicros < content.requireEndMicros(); ) {
+            ChangeBlock block = content.getSegments().readBlock(cursorMicros);
+            if (block == null) {
+                throw new IllegalArgumentException("no segment has the ranks after " + cursorMicros);
+            }
+            ids.addAll(TestCommands.listIds(block));
+            cursorMicros = block.throughMicros();
+        }
+        return ids;
+    }
+}
