@@ -2,7 +2,9 @@ package io.seatlog.cli;
 
 import io.seatlog.server.feed.FeedBackups;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,9 @@ import picocli.CommandLine.Spec;
 @Command(name = "advance-backup", description = "Copy a backup with the changes until a later time, to restore that.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class AdvanceBackupCommand implements Callable<Integer> {
+    /** A longer delay means that the cluster's time is ahead of this machine's. */
+    private static final Duration MAX_DELAY = Duration.ofSeconds(12);
+
     @Spec
     private CommandSpec spec;
 
@@ -39,17 +44,18 @@ final class AdvanceBackupCommand implements Callable<Integer> {
     private @Nullable Instant time;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         BackupCommand.checkOutputFile(outputFile);
         FeedBackups.AdvancedBackup advanced = FeedBackups.advanceBackup(file, feedDirectory, time, outputFile);
-        spec.commandLine()
-                .getOut()
-                .printf("Wrote %s: %s%n", outputFile, VerifyBackupCommand.formatText(advanced.file()));
-        spec.commandLine()
-                .getOut()
-                .printf(
-                        "A request ID from before %s gets its stored result, or else REQUEST_EXPIRED%n",
-                        advanced.requestEnd());
+        // The restored cluster would answer new request IDs with REQUEST_EXPIRED until then.
+        Duration delay = Duration.between(Instant.now(), advanced.requestEnd());
+        if (delay.compareTo(MAX_DELAY) <= 0) {
+            Thread.sleep(delay);
+        }
+        PrintWriter output = spec.commandLine().getOut();
+        output.printf("Wrote %s: %s%n", outputFile, VerifyBackupCommand.formatText(advanced.file()));
+        output.printf(
+                "A request ID from before %s gets its stored result, or else REQUEST_EXPIRED%n", advanced.requestEnd());
         return ExitCode.OK;
     }
 }
