@@ -26,8 +26,8 @@ public interface StateMachine {
     void execute(Command command, long timestampMicros, ByteWriter result);
 
     /**
-     * Sets the cluster version and the capacity for what follows: a snapshot to restore, or commands. It is never called for
-     * the first epoch, and may be repeated for another.
+     * Sets the cluster version and the capacity for what follows: a snapshot to restore, or commands. It is not called for
+     * a first epoch with the first cluster version, and may be repeated for another.
      */
     default void startEpoch(Epoch epoch) {}
 

@@ -48,11 +48,7 @@ public final class MarkerFile implements PositionMarker, AutoCloseable {
 
     /** The caller holds the lock of the data directory. */
     static MarkerFile openMarker(ReplicaOptions options) {
-        return openMarker(
-                getRoot(),
-                BOOT_ID_FILE,
-                options.dataDirectory(),
-                options.createCoreConfig().identity());
+        return openMarker(getRoot(), BOOT_ID_FILE, options.dataDirectory(), options.computeMarkerIdentity());
     }
 
     static MarkerFile openMarker(Path root, Path bootIdFile, Path dataDirectory, long identity) {
@@ -86,7 +82,7 @@ public final class MarkerFile implements PositionMarker, AutoCloseable {
 
     /** Frees the marker of a temporary replica, which may be running and is never started again. */
     public static void deleteMarker(ReplicaOptions options) throws IOException {
-        long identity = options.createCoreConfig().identity();
+        long identity = options.computeMarkerIdentity();
         Files.deleteIfExists(
                 resolvePaths(getRoot(), options.dataDirectory(), identity).getMarker());
     }

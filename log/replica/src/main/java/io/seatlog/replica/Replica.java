@@ -392,11 +392,16 @@ public final class Replica implements CommandLog, AutoCloseable {
                     cause.getMessage(),
                     cause instanceof StorageException ? null : cause);
         } finally {
-            workers.forEach(Worker::requestStop);
-            termination.completeExceptionally(cause);
-            pendingSubmissions.abortSubmissions();
-            pipeline.failBackups(cause);
+            stopWithCause(cause);
         }
+    }
+
+    /** Stops at once, without a log line. {@link #awaitTermination} throws with {@code cause}. */
+    public void stopWithCause(Throwable cause) {
+        workers.forEach(Worker::requestStop);
+        termination.completeExceptionally(cause);
+        pendingSubmissions.abortSubmissions();
+        pipeline.failBackups(cause);
     }
 
     private CompletableFuture<PinnedBackup> createPinnedBackup(CompletableFuture<Checkpoint> future) {

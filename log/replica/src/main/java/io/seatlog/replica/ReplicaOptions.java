@@ -1,5 +1,6 @@
 package io.seatlog.replica;
 
+import io.seatlog.command.Epoch;
 import io.seatlog.command.EpochSupport;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.IncrementalStateMachine;
@@ -24,6 +25,7 @@ import java.util.concurrent.TimeUnit;
  * @param self the member ID: the index of a first replica, or at least n for one that was added later
  * @param retryWindow how long a retry of a request ID returns the first result
  * @param maxBatchCommands the most commands in one consensus instance
+ * @param firstClusterVersion that of the first epoch; it cannot change either
  */
 public record ReplicaOptions(
         UUID clusterId,
@@ -33,7 +35,8 @@ public record ReplicaOptions(
         Duration retryWindow,
         int maxBatchCommands,
         Lookahead lookahead,
-        EpochSupport epochSupport) {
+        EpochSupport epochSupport,
+        int firstClusterVersion) {
     private static final long SNAPSHOT_INTERVAL_MICROS = 10_000_000;
 
     private static final int ADMISSION_HEADROOM_PER_CORE = 32_768;
@@ -70,19 +73,69 @@ public record ReplicaOptions(
                 EpochSupport.DEFAULT);
     }
 
+    public ReplicaOptions(
+            UUID clusterId,
+            Thresholds thresholds,
+            int self,
+            Path dataDirectory,
+            Duration retryWindow,
+            int maxBatchCommands,
+            Lookahead lookahead,
+            EpochSupport epochSupport) {
+        this(
+                clusterId,
+                thresholds,
+                self,
+                dataDirectory,
+                retryWindow,
+                maxBatchCommands,
+                lookahead,
+                epochSupport,
+                Epoch.FIRST_CLUSTER_VERSION);
+    }
+
     public ReplicaOptions withEpochSupport(EpochSupport support) {
         return new ReplicaOptions(
-                clusterId, thresholds, self, dataDirectory, retryWindow, maxBatchCommands, lookahead, support);
+                clusterId,
+                thresholds,
+                self,
+                dataDirectory,
+                retryWindow,
+                maxBatchCommands,
+                lookahead,
+                support,
+                firstClusterVersion);
+    }
+
+    public ReplicaOptions withFirstClusterVersion(int version) {
+        return new ReplicaOptions(
+                clusterId,
+                thresholds,
+                self,
+                dataDirectory,
+                retryWindow,
+                maxBatchCommands,
+                lookahead,
+                epochSupport,
+                version);
     }
 
     /** Returns a hash of the settings on which peers must agree, besides the cluster ID. */
     long computeFingerprint() {
-        return Arrays.hashCode(new long[] {
+        long settingsHash = Arrays.hashCode(new long[] {
             thresholds.replicaCount(),
             thresholds.maxFailures(),
             thresholds.maxFastPathFailures(),
             retryWindow.toMillis()
         });
+        return FirstClusterVersion.addToFingerprint(settingsHash, firstClusterVersion);
+    }
+
+    /** The same for every first cluster version, so that a marker also stops the {@code init} of a later release. */
+    long computeMarkerIdentity() {
+        return withFirstClusterVersion(Epoch.FIRST_CLUSTER_VERSION)
+                .createCoreConfig()
+                .identity();
     }
 
     /** Returns the settings for work on the files of a stopped replica, which admits no command. */
@@ -135,7 +188,7 @@ public record ReplicaOptions(
         return new CoreConfig(
                 thresholds,
                 self < thresholds.replicaCount() ? self : 0,
-                identity,
+                FirstClusterVersion.addToFingerprint(identity, firstClusterVersion),
                 retryWindowMicros,
                 maxBatchCommands,
                 lookahead,
@@ -145,6 +198,6 @@ public record ReplicaOptions(
                 ADMISSION_HEADROOM_PER_CORE * runtime.availableProcessors() / (1 + 3 / maxBatchCommands),
                 CoreConfig.DEFAULT_ADMISSION_STEP,
                 EARLY_EXECUTION_FILTER_BITS,
-                Membership.createFirst(self, thresholds, epochSupport));
+                Membership.createFirst(self, thresholds, epochSupport).withFirstClusterVersion(firstClusterVersion));
     }
 }

@@ -68,7 +68,8 @@ public record ReplicaStorage(
                 watermark);
         new DiskInitializer(disk, marker, config, segmentBytes)
                 .writeInitialState(
-                        new Snapshot(watermark, new TreeMap<>(), backup.parts()),
+                        new Snapshot(watermark, new TreeMap<>(), backup.parts())
+                                .withFirstClusterVersion(config.getEpoch().clusterVersion()),
                         List.of(proposerState, new Message.SnapshotSaved(watermark)));
     }
 

@@ -2,6 +2,7 @@ package io.seatlog.replica;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.Batch;
 import io.seatlog.command.Epoch;
@@ -26,7 +27,9 @@ import io.seatlog.storage.WriteAheadLog;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -70,23 +73,29 @@ public final class SavedState {
     public static ReplayedState replayLogs(
             ReplicaOptions options, List<Path> dataDirectories, StateMachine stateMachine, boolean assumesIdlePeers) {
         List<StoredHistory> histories = new ArrayList<>();
+        Set<Epoch> firstEpochs = new HashSet<>();
         for (Path dataDirectory : dataDirectories) {
             try (var disk = openDisk(dataDirectory)) {
-                histories.add(readFiles(disk, options));
+                CoreConfig config = findOwner(disk, options);
+                firstEpochs.add(config.getEpoch());
+                histories.add(readFiles(disk, config));
             }
         }
+        checkArgument(firstEpochs.size() == 1, "%s were created with different cluster versions", dataDirectories);
         var applier =
                 new CommandApplier(stateMachine, options.createCoreConfig().retryWindowMicros());
         var executor = new OfflineExecutor(histories);
         EpochState epochState = histories.getFirst().getEpochState();
-        if (epochState.openingSeal() != null) {
-            stateMachine.startEpoch(epochState.openingSeal().successor());
+        Epoch epoch = epochState.openingSeal() == null
+                ? Iterables.getOnlyElement(firstEpochs)
+                : epochState.openingSeal().successor();
+        if (epochState.openingSeal() != null || epoch.clusterVersion() != Epoch.FIRST_CLUSTER_VERSION) {
+            stateMachine.startEpoch(epoch);
         }
         long watermark = executor.executeInstances(applier, assumesIdlePeers);
         checkArgument(watermark > Proposal.STALENESS_BOUND_MICROS, "no replica has served from %s", dataDirectories);
         return new ReplayedState(
-                new Backup(
-                        watermark, applier.captureSnapshot(), epochState.getCapacity(), epochState.getClusterVersion()),
+                new Backup(watermark, applier.captureSnapshot(), epoch.capacity(), epoch.clusterVersion()),
                 executor.listUndeterminedCommands());
     }
 
@@ -100,16 +109,8 @@ public final class SavedState {
     }
 
     /** Applies the checks of a start, except those of the position marker. */
-    private static StoredHistory readFiles(Disk disk, ReplicaOptions options) {
-        DiskInitializer.checkNotInterrupted(disk);
-        var decoder = new EnvelopeDecoder(options.thresholds().replicaCount());
-        List<Message> states = new ArrayList<>();
-        WriteAheadLog.read(
-                disk,
-                bytes -> decoder.decode(bytes).messages().stream()
-                        .filter(Message.MembershipState.class::isInstance)
-                        .forEach(states::add));
-        CoreConfig config = findOwner(disk, options, states);
+    private static StoredHistory readFiles(Disk disk, CoreConfig config) {
+        var decoder = new EnvelopeDecoder(config.getReplicaCount());
         var replay = new LogReplay(
                 config,
                 openCheckpoints(new SnapshotStore(disk, config.identity())),
@@ -163,23 +164,32 @@ public final class SavedState {
         return message;
     }
 
-    private static CoreConfig findOwner(Disk disk, ReplicaOptions options, List<Message> records) {
-        long identity = records.stream()
-                .filter(Message.MembershipState.class::isInstance)
+    private static CoreConfig findOwner(Disk disk, ReplicaOptions options) {
+        DiskInitializer.checkNotInterrupted(disk);
+        var decoder = new EnvelopeDecoder(options.thresholds().replicaCount());
+        List<Message> states = new ArrayList<>();
+        WriteAheadLog.read(
+                disk,
+                bytes -> decoder.decode(bytes).messages().stream()
+                        .filter(Message.MembershipState.class::isInstance)
+                        .forEach(states::add));
+        long identity = states.stream()
                 .mapToLong(record -> ((Message.MembershipState) record).identity())
                 .findFirst()
                 .orElseThrow(() -> new CorruptedStorageException(disk + ": the log is missing or empty"));
         return IntStream.range(0, MAX_SEARCHED_MEMBER_ID)
                 .mapToObj(index -> new ReplicaOptions(
-                                options.clusterId(),
-                                options.thresholds(),
-                                index,
-                                options.dataDirectory(),
-                                options.retryWindow(),
-                                options.maxBatchCommands(),
-                                options.lookahead(),
-                                options.epochSupport())
-                        .createCoreConfig())
+                        options.clusterId(),
+                        options.thresholds(),
+                        index,
+                        options.dataDirectory(),
+                        options.retryWindow(),
+                        options.maxBatchCommands(),
+                        options.lookahead(),
+                        options.epochSupport()))
+                .flatMap(member -> FirstClusterVersion.listSupportedVersions(options)
+                        .mapToObj(version ->
+                                member.withFirstClusterVersion(version).createCoreConfig()))
                 .filter(config -> config.identity() == identity)
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(disk + " belongs to another cluster or configuration"));

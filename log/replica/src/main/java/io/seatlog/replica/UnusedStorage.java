@@ -1,5 +1,7 @@
 package io.seatlog.replica;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message;
@@ -8,7 +10,6 @@ import io.seatlog.storage.Disk;
 import io.seatlog.storage.SnapshotStore;
 import io.seatlog.storage.StorageFiles;
 import io.seatlog.storage.WriteAheadLog;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The files of a replica that started on an empty directory and got no incarnation. They are equivalent to no files. */
 final class UnusedStorage {
@@ -24,14 +25,14 @@ final class UnusedStorage {
         return true;
     }
 
-    private static boolean isStorageUnused(Disk disk, int replicaCount) {
+    static boolean isStorageUnused(Disk disk, int replicaCount) {
         var decoder = new EnvelopeDecoder(replicaCount);
-        var hasState = new AtomicBoolean();
         try {
-            WriteAheadLog.read(disk, bytes -> hasState.set(hasState.get() || !isStartOfRejoin(decoder.decode(bytes))));
-            return !hasState.get() && new SnapshotStore(disk).readRoots().snapshot() == null;
+            // The exception ends the read of a long log at its first record.
+            WriteAheadLog.read(disk, bytes -> checkState(isStartOfRejoin(decoder.decode(bytes))));
+            return new SnapshotStore(disk).readRoots().snapshot() == null;
         } catch (RuntimeException _) {
-            // The files are damaged, or those of a cluster with another replicaCount.
+            // The files hold state, are damaged, or those of a cluster with another replicaCount.
             return false;
         }
     }

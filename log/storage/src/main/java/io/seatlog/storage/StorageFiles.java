@@ -1,7 +1,10 @@
 package io.seatlog.storage;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The names of the files that this module owns. All other files in a directory are ignored. */
 public final class StorageFiles {
@@ -18,6 +21,16 @@ public final class StorageFiles {
     /** Returns the names of the log and snapshot files, without those that {@link Quarantine} has renamed. */
     public static List<String> listStorageFiles(Disk disk) {
         return disk.listFiles().stream().filter(StorageFiles::isStorageFile).toList();
+    }
+
+    /** Returns the owners in the intact manifests. */
+    public static Set<Long> readOwners(Disk disk) {
+        return disk.listFiles().stream()
+                .filter(StorageFiles::isManifest)
+                .map(name -> ManifestCopy.readFile(disk, name))
+                .filter(Objects::nonNull)
+                .map(ManifestCopy::owner)
+                .collect(Collectors.toSet());
     }
 
     static boolean isStorageFile(String name) {

@@ -40,9 +40,13 @@ record Hello(int sender, Lane lane, long streamId) {
         requireEqual("magic number", input.readInt(), MAGIC);
         requireEqual("wire version", input.readInt(), WIRE_VERSION);
         requireEqual("cluster ID", new UUID(input.readLong(), input.readLong()), options.clusterId());
+        long fingerprint = input.readLong();
+        if (fingerprint != options.configurationFingerprint()) {
+            options.fingerprintListener().accept(fingerprint);
+        }
         requireEqual(
                 "a setting that replicas must share differs: configuration fingerprint",
-                input.readLong(),
+                fingerprint,
                 options.configurationFingerprint());
         int sender = input.readInt();
         if (!peers.acceptsSender(sender)) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +16,29 @@ import org.jspecify.annotations.Nullable;
  * @param self this replica's member ID
  * @param addresses the peer address of every replica, by member ID; a host name is looked up for each connection
  * @param credentials null for plaintext, which requires that all {@code addresses} are loopback addresses
+ * @param fingerprintListener receives, on a transport thread, the fingerprint of each peer that is rejected for it
  */
 public record TransportOptions(
         UUID clusterId,
         long configurationFingerprint,
         int self,
         Map<Integer, InetSocketAddress> addresses,
-        @Nullable PeerCredentials credentials) {
+        @Nullable PeerCredentials credentials,
+        LongConsumer fingerprintListener) {
     public TransportOptions {
         addresses = Collections.unmodifiableMap(new TreeMap<>(addresses));
         if (!addresses.containsKey(self)) {
             throw new IllegalArgumentException("self is " + self + ", expected one of " + addresses.keySet());
         }
+    }
+
+    public TransportOptions(
+            UUID clusterId,
+            long configurationFingerprint,
+            int self,
+            Map<Integer, InetSocketAddress> addresses,
+            @Nullable PeerCredentials credentials) {
+        this(clusterId, configurationFingerprint, self, addresses, credentials, _ -> {});
     }
 
     /** @param addresses those of a cluster's first members, whose IDs are their indexes */
@@ -53,7 +65,8 @@ public record TransportOptions(
     TransportOptions addPeers(Map<Integer, InetSocketAddress> members) {
         var newAddresses = new TreeMap<>(members);
         newAddresses.putAll(addresses);
-        return new TransportOptions(clusterId, configurationFingerprint, self, newAddresses, credentials);
+        return new TransportOptions(
+                clusterId, configurationFingerprint, self, newAddresses, credentials, fingerprintListener);
     }
 
     boolean isPeer(int memberId) {

@@ -4,6 +4,8 @@ import io.seatlog.cluster.PidFile;
 import io.seatlog.cluster.ReplicaProgram;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.server.EarlierClusterException;
+import io.seatlog.server.Release;
 import io.seatlog.server.SeatServer;
 import io.seatlog.server.heap.SoftHeapLimit;
 import io.seatlog.server.metrics.BuildInfo;
@@ -96,11 +98,23 @@ final class ServerCommand implements Callable<Integer> {
         if (pidFile.findProcess().isEmpty()) {
             pidFile.write(pid);
         }
-        try (SeatServer server = SeatServer.startWithWarmup(config, name, replica.dataDirectory)) {
-            startedServer = server;
-            pidFile.write(pid);
-            confirmation.recordStart(replica.dataDirectory);
-            server.awaitTermination();
+        int assumedVersion = Release.getMaxClusterVersion();
+        while (true) {
+            try (SeatServer server = SeatServer.startWithWarmup(config, name, replica.dataDirectory, assumedVersion)) {
+                startedServer = server;
+                pidFile.write(pid);
+                confirmation.recordStart(replica.dataDirectory);
+                server.awaitTermination();
+                return;
+            } catch (ExecutionException exception) {
+                if (!(exception.getCause() instanceof EarlierClusterException earlier)) {
+                    throw exception;
+                }
+                LoggerFactory.getLogger(ServerCommand.class).info("Starting again, since {}", earlier.getMessage());
+                assumedVersion = earlier.getFirstClusterVersion();
+                // Otherwise the heap would hold two inventories.
+                startedServer = null;
+            }
         }
     }
 

@@ -91,7 +91,7 @@ class MembershipTest {
         assertThat(deployment.runInit("sydney").errors()).contains("it would forget its votes");
         stopServer("tokyo");
         earlierClient = deployment.openClient(List.of("sydney", "tokyo"));
-        startServer("osaka", 1);
+        startServer("osaka", 2);
         requireSuccess(runCommand("status", "--wait", "2m"));
         // The newcomer is now needed for a quorum.
         stopServer("frankfurt");
@@ -133,7 +133,7 @@ class MembershipTest {
         deployment = TestDeployment.createPlaintext(directory);
         ConfigFile.saveConfig(first, deployment.configFile);
         requireSuccess(deployment.runInit("sydney"));
-        startServer("sydney", 1);
+        startServer("sydney", 2);
         ReplicaConfig sydney = first.getReplica("sydney");
         var options = new ClientOptions(List.of(new Endpoint(sydney.host(), sydney.grpcPort())))
                 .withRequestTimeout(Duration.ofSeconds(50))
@@ -143,7 +143,7 @@ class MembershipTest {
         stopServer("sydney");
         copyFiles(directory.resolve("sydney"), directory.resolve("image"));
         copyFiles(directory.resolve("sydney"), directory.resolve("isolated-image"));
-        startServer("sydney", 1);
+        startServer("sydney", 2);
         requireSuccess(runCommand("status", "--wait", "2m"));
 
         for (String name : List.of("osaka", "lima")) {
@@ -152,15 +152,15 @@ class MembershipTest {
                     new ArrayList<>(List.of("member", "add", name + "=127.0.0.1", "--base-port", port));
             arguments.addAll(name.equals("lima") ? List.of("--replace", "sydney") : List.of());
             requireSuccess(runCommand(arguments.toArray()));
-            startServer(name, 1);
+            startServer(name, 2);
             requireSuccess(runCommand("status", "--wait", "2m"));
         }
         assertThat(earlierClient.purchase(42, 1).join().toString()).contains("OK");
         stopServer("sydney");
 
         // Members that it has never heard of, and that have restarted since, stop a machine from before the growth.
-        restartServer("osaka", 1);
-        restartServer("lima", 1);
+        restartServer("osaka", 2);
+        restartServer("lima", 2);
         servers.put("image", SeatServer.start(first, "sydney", directory.resolve("image")));
         waitUntilRemoved(sydney);
         stopServer("image");
@@ -186,8 +186,8 @@ class MembershipTest {
         startCluster();
         stopServer("frankfurt");
         requireSuccess(runCommand("member", "remove", "frankfurt"));
-        restartServer("sydney", 1);
-        restartServer("tokyo", 1);
+        restartServer("sydney", 2);
+        restartServer("tokyo", 2);
 
         servers.put("frankfurt", SeatServer.start(deployment.config, "frankfurt", directory.resolve("frankfurt")));
 
@@ -204,7 +204,7 @@ class MembershipTest {
         stopServer("frankfurt");
         for (String name : List.of("osaka", "lima")) {
             requireSuccess(runCommand("member", "add", name + "=127.0.0.1", "--base-port", findFreePort()));
-            startServer(name, 1);
+            startServer(name, 2);
             while (!runCommand("member", "list")
                     .output()
                     .matches("(?s).*%s +\\S+ +SERVING +\\d +voter +complete.*".formatted(name))) {
@@ -229,7 +229,7 @@ class MembershipTest {
         // After a change of the epoch, only a snapshot and the peers' feeds have that hold.
         requireSuccess(runCommand("member", "add", "osaka=127.0.0.1", "--base-port", findFreePort()));
         requireSuccess(runCommand("member", "remove", "osaka"));
-        startServer("sydney", 1);
+        startServer("sydney", 2);
         requireSuccess(runCommand("status", "--wait", "2m"));
         stopServer("sydney");
         MoreFiles.deleteRecursively(directory.resolve("sydney/feed"));
@@ -255,7 +255,7 @@ class MembershipTest {
         assertThat(refused.exitCode()).isEqualTo(ExitCode.REFUSED);
         assertThat(refused.errors())
                 .contains("must have the whole history, but these are down or still copy it: sydney");
-        restartServer("sydney", 1);
+        restartServer("sydney", 2);
         while (runCommand("member", "remove", "tokyo", "frankfurt").exitCode() == ExitCode.REFUSED) {
             Thread.sleep(200);
         }
@@ -313,26 +313,26 @@ class MembershipTest {
         deployment = TestDeployment.createPlaintext(directory);
         startCluster();
         requireSuccess(runCommand("hold", "1", "--owner", "42"));
-        restartServer("sydney", 2);
-        restartServer("tokyo", 2);
+        restartServer("sydney", 3);
+        restartServer("tokyo", 3);
 
-        assertThat(runCommand("upgrade", "finalize").errors()).contains("Version 1 is the highest that every member");
-        restartServer("tokyo", 1);
+        assertThat(runCommand("upgrade", "finalize").errors()).contains("Version 2 is the highest that every member");
         restartServer("tokyo", 2);
-        restartServer("frankfurt", 2);
+        restartServer("tokyo", 3);
+        restartServer("frankfurt", 3);
         assertThat(runCommand("upgrade", "status", "--json")
                         .parseJson()
                         .get("canFinalize")
                         .asBoolean())
                 .isTrue();
-        assertThat(runCommand("upgrade", "finalize").output()).contains("cluster version 2");
+        assertThat(runCommand("upgrade", "finalize").output()).contains("cluster version 3");
 
         requireSuccess(runCommand("purchase", "1", "--owner", "42", "--replica", "tokyo", "--timeout", "60s"));
         stopServer("tokyo");
         assertThatIllegalStateException()
-                .isThrownBy(() -> startServer("tokyo", 1))
-                .withMessageContaining("epoch 2 has the cluster version 2, but this binary supports at most 1");
-        startServer("tokyo", 2);
+                .isThrownBy(() -> startServer("tokyo", 2))
+                .withMessageContaining("epoch 2 has the cluster version 3, but this binary supports at most 2");
+        startServer("tokyo", 3);
         requireSuccess(runCommand("status", "--wait", "2m"));
         assertThat(runCommand("get", "1", "--replica", "tokyo").output()).contains("SOLD");
     }
@@ -355,12 +355,12 @@ class MembershipTest {
                 .containsPattern("(sydney|tokyo|frankfurt) objects: the maximum heap is .* set -Xmx to at least");
         stopServer("tokyo");
         assertThat(runCommand("capacity", "seat_count=" + newSeat).errors()).contains("these do not answer: tokyo");
-        startServer("tokyo", 1);
+        startServer("tokyo", 2);
         requireSuccess(runCommand("status", "--wait", "2m"));
         requireSuccess(runCommand("capacity", "seat_count=" + (newSeat + 1), "catalog_seats=10000001"));
 
         requireSuccess(runCommand("status", "--wait", "2m"));
-        restartServer("tokyo", 1);
+        restartServer("tokyo", 2);
         requireSuccess(
                 runCommand("hold", newSeat, lastSeat + 1, "--owner", "42", "--replica", "tokyo", "--timeout", "60s"));
         requireSuccess(runCommand("purchase", lastSeat, lastSeat + 1, newSeat, "--owner", "42", "--replica", "tokyo"));
@@ -399,7 +399,7 @@ class MembershipTest {
     private void startCluster() throws IOException {
         deployment.initializeReplicas();
         for (String name : TestDeployment.NAMES) {
-            startServer(name, 1);
+            startServer(name, 2);
         }
         requireSuccess(runCommand("status", "--wait", "2m"));
     }

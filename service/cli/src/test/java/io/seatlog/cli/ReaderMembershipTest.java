@@ -80,7 +80,7 @@ class ReaderMembershipTest {
         deployment = TestDeployment.createPlaintext(directory);
         deployment.initializeReplicas();
         for (String name : TestDeployment.NAMES) {
-            servers.put(name, SeatServer.start(deployment.config, name, directory.resolve(name), 2));
+            servers.put(name, SeatServer.start(deployment.config, name, directory.resolve(name), 3));
         }
         try (ReadReplica reader = startReader()) {
             sellSeat(reader, 1);
@@ -88,7 +88,7 @@ class ReaderMembershipTest {
 
             assertThat(runCommand("upgrade", "finalize").errors())
                     .containsPattern(
-                            "nothing has changed: .* the reader edge at .* supports cluster versions up to 1, not 2");
+                            "nothing has changed: .* the reader edge at .* supports cluster versions up to 2, not 3");
         }
         while (runCommand("upgrade", "finalize").exitCode() == ExitCode.REFUSED) {
             Thread.sleep(500);
@@ -96,7 +96,7 @@ class ReaderMembershipTest {
 
         try (ReadReplica restarted = startReader()) {
             assertThatThrownBy(restarted::awaitTermination)
-                    .hasMessageContaining("epoch 2 has the cluster version 2, but this binary supports at most 1");
+                    .hasMessageContaining("epoch 2 has the cluster version 3, but this binary supports at most 2");
         }
     }
 

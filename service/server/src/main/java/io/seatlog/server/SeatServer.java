@@ -4,10 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.Metric;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.core.model.Lookahead;
+import io.seatlog.replica.Backup;
+import io.seatlog.replica.FirstClusterVersion;
 import io.seatlog.replica.MarkerFile;
 import io.seatlog.replica.Replica;
 import io.seatlog.replica.ReplicaOptions;
@@ -35,7 +38,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
 /** One replica of the seat service: the inventory, the replicated log, the peer transport and the client APIs. */
@@ -85,8 +90,10 @@ public final class SeatServer implements AutoCloseable {
                 config.epoch().isEmpty(),
                 "epoch = %s: only a new cluster starts from a backup, so omit --backup",
                 config.getEpochNumber());
+        Backup backup = BackupFile.loadBackup(backupFile, config);
         Replica.restoreDataDirectory(
-                createReplicaOptions(config, name, dataDirectory), BackupFile.loadBackup(backupFile, config));
+                createReplicaOptions(config, name, dataDirectory).withFirstClusterVersion(backup.clusterVersion()),
+                backup);
         new FixedKeysFile(config, name, dataDirectory).saveValues();
     }
 
@@ -101,7 +108,9 @@ public final class SeatServer implements AutoCloseable {
     /** See {@link Replica#trustDataDirectory}. */
     public static void trustDataDirectory(ClusterConfig config, String name, Path dataDirectory) {
         try {
-            Replica.trustDataDirectory(createReplicaOptions(config, name, dataDirectory));
+            ReplicaOptions options = createReplicaOptions(config, name, dataDirectory);
+            Replica.trustDataDirectory(options.withFirstClusterVersion(
+                    FirstClusterVersion.readVersion(options).orElse(options.firstClusterVersion())));
         } catch (WrongOwnerException exception) {
             throw new FixedKeysFile(config, name, dataDirectory).createMismatchError(exception);
         }
@@ -113,13 +122,18 @@ public final class SeatServer implements AutoCloseable {
      * @throws IOException if the gRPC or HTTP address is unavailable
      */
     public static SeatServer start(ClusterConfig config, String name, Path dataDirectory) throws IOException {
-        return startWithWarmup(config.withSetting(Setting.WARMUP_MS, 0), name, dataDirectory);
+        return start(config, name, dataDirectory, Release.getMaxClusterVersion());
     }
 
     /** Like {@link #start}, as a binary that supports the cluster versions up to {@code maxClusterVersion}. */
     public static SeatServer start(ClusterConfig config, String name, Path dataDirectory, int maxClusterVersion)
             throws IOException {
-        return startWithWarmup(config.withSetting(Setting.WARMUP_MS, 0), name, dataDirectory, maxClusterVersion);
+        return startWithWarmup(
+                config.withSetting(Setting.WARMUP_MS, 0),
+                name,
+                dataDirectory,
+                maxClusterVersion,
+                Release.getMaxClusterVersion());
     }
 
     /** Implements {@link io.seatlog.server.warmup.ServerLauncher}. */
@@ -130,13 +144,19 @@ public final class SeatServer implements AutoCloseable {
         return server::close;
     }
 
-    /** Like {@link #start}, and runs the {@link Warmup} in the background. */
-    public static SeatServer startWithWarmup(ClusterConfig config, String name, Path dataDirectory) throws IOException {
-        return startWithWarmup(config, name, dataDirectory, Release.getMaxClusterVersion());
+    /**
+     * Like {@link #start}, and runs the {@link Warmup} in the background.
+     *
+     * @param assumedVersion the first cluster version if the directory has none; see {@link EarlierClusterException}
+     */
+    public static SeatServer startWithWarmup(ClusterConfig config, String name, Path dataDirectory, int assumedVersion)
+            throws IOException {
+        return startWithWarmup(config, name, dataDirectory, Release.getMaxClusterVersion(), assumedVersion);
     }
 
     private static SeatServer startWithWarmup(
-            ClusterConfig config, String name, Path dataDirectory, int maxClusterVersion) throws IOException {
+            ClusterConfig config, String name, Path dataDirectory, int maxClusterVersion, int assumedVersion)
+            throws IOException {
         config.requireSecurityBeyondLoopback();
         ClientSecurity security = config.security().isPresent()
                 ? new ClientSecurity(config.security().get(), name)
@@ -153,12 +173,22 @@ public final class SeatServer implements AutoCloseable {
         services.addAll(readSide.listServices());
         var epochSupport = new ServerEpochSupport(
                 config, maxClusterVersion, readSide::getCompleteFeedMicros, readSide::listReaders);
+        var earlierVersion = new CompletableFuture<Integer>();
         Replica replica;
         try {
+            ReplicaOptions options =
+                    createReplicaOptions(config, name, dataDirectory).withEpochSupport(epochSupport);
+            OptionalInt storedVersion = FirstClusterVersion.readVersion(options);
+            int firstVersion = storedVersion.orElse(assumedVersion);
             replica = Replica.start(
-                    createReplicaOptions(config, name, dataDirectory).withEpochSupport(epochSupport),
+                    options.withFirstClusterVersion(firstVersion),
                     Release.createStateMachine(inventory),
-                    PeerTransports.createTransport(config, name, network),
+                    PeerTransports.createTransport(
+                            config,
+                            name,
+                            network,
+                            firstVersion,
+                            storedVersion.isPresent() ? _ -> {} : earlierVersion::complete),
                     ExecutionListener.combineListeners(history, readSide.getListener()));
         } catch (IOException | RuntimeException exception) {
             readSide.close();
@@ -168,6 +198,12 @@ public final class SeatServer implements AutoCloseable {
             throw exception;
         }
         inventory.setCorruptionHandler(replica::stopAfterFailure);
+        var _ = earlierVersion.thenAccept(version -> {
+            // A replica that has joined a cluster has had the right version.
+            if (replica.getStatus().metrics().getOrDefault(Metric.DECIDED_WATERMARK_MICROS, 0L) == 0) {
+                replica.stopWithCause(new EarlierClusterException(version));
+            }
+        });
         new FixedKeysFile(config, name, dataDirectory).saveValues();
         try {
             var members = new MemberDirectory(config, replica::getEpoch);
@@ -209,6 +245,7 @@ public final class SeatServer implements AutoCloseable {
         }
     }
 
+    /** Returns the options with the first cluster version of a new cluster. */
     public static ReplicaOptions createReplicaOptions(ClusterConfig config, String name, Path dataDirectory) {
         // The replica rejects a data directory with another ID. With the fingerprint in the ID, it also rejects a
         // changed seat count, under which replaying the log would give other results.
@@ -223,7 +260,8 @@ public final class SeatServer implements AutoCloseable {
                 config.getRetryWindow(),
                 config.getMaxBatchCommands(),
                 Lookahead.valueOf(config.getLookahead().toUpperCase(Locale.ROOT)),
-                new ServerEpochSupport(config, Release.getMaxClusterVersion(), () -> 0, List::of));
+                new ServerEpochSupport(config, Release.getMaxClusterVersion(), () -> 0, List::of),
+                Release.getMaxClusterVersion());
     }
 
     /**

@@ -7,6 +7,7 @@ import io.seatlog.applier.CommandApplier;
 import io.seatlog.applier.Helpers;
 import io.seatlog.applier.OrderedBatch;
 import io.seatlog.command.Batch;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.IncrementalStateMachine;
 import io.seatlog.command.Results;
@@ -108,6 +109,9 @@ public final class Executor {
         applier = new CommandApplier(stateMachine, config.retryWindowMicros(), config.identity(), helpers);
         resultRecorder = new ResultRecorder(applier);
         resetGraph(null);
+        if (hasState && config.getEpoch().clusterVersion() != Epoch.FIRST_CLUSTER_VERSION) {
+            announceEpoch();
+        }
     }
 
     /** Up to {@code timestamp}, the inputs come from the data directory, and a table that cannot fit causes an exception. */
@@ -459,7 +463,10 @@ public final class Executor {
     private EpochState getEpochState() {
         checkState(
                 hasState, "epoch %s has no state to capture", config.getEpoch().number());
-        return new EpochState(config.membership().openingSeal(), fence.getClosingSeal());
+        return new EpochState(
+                config.membership().openingSeal(),
+                fence.getClosingSeal(),
+                config.getEpoch().clusterVersion());
     }
 
     private void reportClosingSeal() {

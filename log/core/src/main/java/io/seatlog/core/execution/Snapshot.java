@@ -58,6 +58,19 @@ public record Snapshot(
                 applierParts);
     }
 
+    /** Returns this snapshot as one of a first epoch with {@code version}. */
+    public Snapshot withFirstClusterVersion(int version) {
+        return new Snapshot(
+                watermark,
+                executedCommands,
+                resultSums,
+                partialSums,
+                retainedSums,
+                new EpochState(null, null, version),
+                listenerState,
+                applierParts);
+    }
+
     /** Creates a snapshot of a state whose results are unknown. Its sums start after the last command that it reflects. */
     public Snapshot(long watermark, NavigableMap<InstanceId, BitSet> executedCommands, List<byte[]> applierParts) {
         this(

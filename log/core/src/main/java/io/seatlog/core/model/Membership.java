@@ -23,6 +23,11 @@ public record Membership(
                 HeapPlanner.NONE);
     }
 
+    /** Only for the first epoch. */
+    public Membership withFirstClusterVersion(int version) {
+        return new Membership(memberId, epoch.withClusterVersion(version), openingSeal, support, heapPlanner);
+    }
+
     public Membership withHeapPlanner(HeapPlanner planner) {
         return new Membership(memberId, epoch, openingSeal, support, planner);
     }

@@ -35,6 +35,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.ObjLongConsumer;
 
@@ -145,17 +146,21 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
      * @throws IllegalArgumentException if this release does not support {@code clusterVersion}
      */
     public static StateMachine createStateMachine(Inventory inventory, int clusterVersion) {
-        checkArgument(
-                clusterVersion <= Release.getMaxClusterVersion(),
-                "the backup has the cluster version %s, but this binary supports at most %s; use a newer release",
-                clusterVersion,
-                Release.getMaxClusterVersion());
+        requireSupportedVersion(clusterVersion);
         StateMachine stateMachine = Release.createStateMachine(inventory);
         if (clusterVersion > Epoch.FIRST_CLUSTER_VERSION) {
             // A backup has no members, and the inventory already has its capacity.
             stateMachine.startEpoch(Epoch.createFirst(0, 0, 0).createSuccessor().withClusterVersion(clusterVersion));
         }
         return stateMachine;
+    }
+
+    private static void requireSupportedVersion(int clusterVersion) {
+        checkArgument(
+                clusterVersion <= Release.getMaxClusterVersion(),
+                "the backup has the cluster version %s, but this binary supports at most %s; use a newer release",
+                clusterVersion,
+                Release.getMaxClusterVersion());
     }
 
     /** Returns {@code config} as the configuration of a cluster that starts from this backup. */
@@ -181,13 +186,9 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
                 file.checksum,
                 file.header.getSeatCount(),
                 file.header.getRetryWindowMs());
-        checkArgument(
-                getClusterVersion(file.header) == Epoch.FIRST_CLUSTER_VERSION,
-                "%s has the cluster version %s, but this binary starts a cluster with version %s; use a newer release",
-                path,
-                file.header.getClusterVersion(),
-                Epoch.FIRST_CLUSTER_VERSION);
-        return new Backup(file.header.getWatermarkMicros(), parts);
+        int clusterVersion = getClusterVersion(file.header);
+        requireSupportedVersion(clusterVersion);
+        return new Backup(file.header.getWatermarkMicros(), parts, Map.of(), clusterVersion);
     }
 
     /** @param partConsumer also receives the offset in the file at which the part ends */
