@@ -38,7 +38,7 @@ paths:
         "200":
           description: OK
           headers:
-            Cache-Control: {schema: {const: no-store}}
+            Cache-Control: {schema: {enum: [no-store]}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Seat"}}}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
@@ -56,7 +56,7 @@ paths:
         "200":
           description: OK
           headers:
-            Cache-Control: {schema: {const: max-age=1}}
+            Cache-Control: {schema: {enum: [max-age=1, no-cache]}}
             Seatlog-First-Seat: {schema: {type: integer}}
             Seatlog-Seat-Count: {schema: {type: integer}}
             Seatlog-As-Of-Ms: {schema: {type: integer, format: int64}}
@@ -238,7 +238,7 @@ paths:
         "200":
           description: OK
           headers:
-            Cache-Control: {schema: {const: no-store}}
+            Cache-Control: {schema: {enum: [no-store]}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Cart"}}}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
@@ -256,7 +256,7 @@ paths:
         "200":
           description: OK
           headers:
-            Cache-Control: {schema: {const: max-age=1}}
+            Cache-Control: {schema: {enum: [max-age=1, no-cache]}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Event"}}}
         "304": {description: The ETag in If-None-Match is still current.}
         default: {$ref: "#/components/responses/Error"}
@@ -273,7 +273,7 @@ paths:
         "200":
           description: OK
           headers:
-            Cache-Control: {schema: {const: max-age=1}}
+            Cache-Control: {schema: {enum: [max-age=1, no-cache]}}
           content: {application/json: {schema: {$ref: "#/components/schemas/SectionMap"}}}
         "304": {description: The ETag in If-None-Match is still current.}
         default: {$ref: "#/components/responses/Error"}
@@ -291,7 +291,7 @@ paths:
         "200":
           description: OK
           headers:
-            Cache-Control: {schema: {const: no-store}}
+            Cache-Control: {schema: {enum: [no-store]}}
           content: {application/json: {schema: {$ref: "#/components/schemas/CartPage"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/carts/{cartId}/release:
@@ -457,7 +457,7 @@ paths:
         "200":
           description: OK
           headers:
-            Cache-Control: {schema: {const: no-store}}
+            Cache-Control: {schema: {enum: [no-store]}}
           content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/ownership:
@@ -474,7 +474,7 @@ paths:
         "200":
           description: OK
           headers:
-            Cache-Control: {schema: {const: no-store}}
+            Cache-Control: {schema: {enum: [no-store]}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Ownership"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/members:
@@ -488,7 +488,7 @@ paths:
         "200":
           description: OK
           headers:
-            Cache-Control: {schema: {const: no-store}}
+            Cache-Control: {schema: {enum: [no-store]}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Members"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/readers:
@@ -500,7 +500,7 @@ paths:
         "200":
           description: OK
           headers:
-            Cache-Control: {schema: {const: no-store}}
+            Cache-Control: {schema: {enum: [no-store]}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Readers"}}}
         default: {$ref: "#/components/responses/Error"}
   /health/ready:
@@ -512,7 +512,7 @@ paths:
         "200":
           description: OK
           headers:
-            Cache-Control: {schema: {const: no-store}}
+            Cache-Control: {schema: {enum: [no-store]}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Readiness"}}}
         "503":
           description: The replica accepts no commands.
@@ -527,7 +527,7 @@ paths:
         "200":
           description: OK
           headers:
-            Cache-Control: {schema: {const: no-store}}
+            Cache-Control: {schema: {enum: [no-store]}}
           content: {text/plain: {}}
         default: {$ref: "#/components/responses/Error"}
 components:

@@ -341,6 +341,11 @@ public final class Replica implements CommandLog, AutoCloseable {
         return pipeline.readClusterMicros();
     }
 
+    /** Returns the time from which the age of this replica's state counts; see {@link Pipeline#readPresentMicros}. */
+    public long readPresentMicros() {
+        return pipeline.readPresentMicros();
+    }
+
     /** Tells the peers that this process can serve at full speed; see {@link Metric#WARM_PEERS}. */
     public void announceWarm() {
         pipeline.announceWarm();

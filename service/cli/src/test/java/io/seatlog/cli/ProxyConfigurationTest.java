@@ -56,6 +56,10 @@ class ProxyConfigurationTest {
                 checkGrpc(proxy, ++seat);
             }
             checkMapCache(proxies.getFirst());
+            for (ReplicaConfig proxy : proxies) {
+                resetCalls(proxy);
+                checkGrpcWithoutRetries(proxy);
+            }
 
             deployment.stopReplica("sydney");
             for (ReplicaConfig proxy : proxies) {
@@ -152,10 +156,24 @@ class ProxyConfigurationTest {
         }
     }
 
+    /** A replica resets a call with so long a path before any header. */
+    private void resetCalls(ReplicaConfig proxy) throws Exception {
+        runScript(
+                "for _ in {1..6}; do curl -s --http2 --cacert security/ca.pem -H 'content-type: application/grpc' -d '' https://127.0.0.1:"
+                        + proxy.grpcPort() + "/" + "a".repeat(300) + " || true; done");
+    }
+
+    private void checkGrpcWithoutRetries(ReplicaConfig proxy) throws Exception {
+        assertThat(runScript(
+                        "curl -si --http2 --cacert security/ca.pem -H 'content-type: application/grpc' -d '' https://127.0.0.1:"
+                                + proxy.grpcPort() + "/seatlog.v1.SeatLog/GetStatus"))
+                .contains("seatlog-response: 1");
+    }
+
     private void checkMapCache(ReplicaConfig nginx) throws Exception {
         String path = "/v1/seat-map?seatCount=8";
         String read = formatCurl(nginx, path, AUTHORIZATION + " -I");
-        assertThat(runScript("for _ in {1..20}; do " + read + "; done")).contains("X-Cache: HIT");
+        assertThat(runScript("for _ in {1..20}; do " + read + "; done")).contains("X-Cache: HIT", "Age: 2");
         assertThat(runScript(read + " >/dev/null; " + formatCurl(nginx, path, "-I")))
                 .startsWith("HTTP/1.1 401");
     }

@@ -31,6 +31,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     private final FeedOptions options;
     private final RecentChanges recent;
     private final SequencerThread sequencer;
+    private final CompleteTimes completeTimes;
     private final FeedWriter writer;
     private final FeedReplicator replicator;
     private final AtomicBoolean isStarted = new AtomicBoolean();
@@ -47,8 +48,9 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     public ChangeFeed(FeedOptions options) {
         this.options = options;
         recent = new RecentChanges(options.memoryBytes());
-        sequencer = new SequencerThread(
-                new ChangeSequencer(options.schemas().get(), this::addSequencedBlock), this::checkBacklog);
+        var changeSequencer = new ChangeSequencer(options.schemas().get(), this::addSequencedBlock);
+        completeTimes = changeSequencer.getCompleteTimes();
+        sequencer = new SequencerThread(changeSequencer, this::checkBacklog);
         writer = new FeedWriter(options, recent);
         replicator = new FeedReplicator(recent, writer);
     }
@@ -286,6 +288,11 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     /** Returns the rank through which the feed is complete. */
     public long getHeadMicros() {
         return recent.getHeadMicros();
+    }
+
+    /** Converts ranks up to the head. The caller of {@link #addBlock} adds the samples. */
+    public CompleteTimes getCompleteTimes() {
+        return completeTimes;
     }
 
     /** See {@link FeedPeer#requestReport}. */

@@ -2,6 +2,8 @@ package io.seatlog.feed;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import io.seatlog.command.Batch;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeSequencer implements ExecutionListener {
     /** The changes of one instance that have one rank. */
-    private record Group(long rankMicros, long sequence, ChangeBlock changes) {}
+    private record Group(long rankMicros, long timestampMicros, long sequence, ChangeBlock changes) {}
 
     private static final int STATE_FORMAT_VERSION = 1;
     private static final long OVERHEAD_BYTES_PER_GROUP = 384;
@@ -47,6 +49,11 @@ final class ChangeSequencer implements ExecutionListener {
     private final NavigableSet<Group> pendingGroups = new TreeSet<>(FEED_ORDER);
     /** The pending groups whose keys are not in {@link #ranks}. */
     private final NavigableSet<Group> unindexedGroups = new TreeSet<>(FEED_ORDER);
+
+    /** The timestamps of the pending groups that are below their ranks. */
+    private final TreeMultiset<Long> raisedTimestamps = TreeMultiset.create();
+
+    private final CompleteTimes completeTimes = new CompleteTimes();
 
     private KeyRanks ranks = new KeyRanks();
     private long nextSequence;
@@ -115,10 +122,16 @@ final class ChangeSequencer implements ExecutionListener {
     }
 
     private Group addGroup(ChangeBlock changes) {
-        var group = new Group(changes.throughMicros(), nextSequence++, changes);
+        var first = new BlockReader(changes);
+        long rankMicros = changes.throughMicros();
+        var group = new Group(
+                rankMicros, first.moveToNext() ? first.getTimestampMicros() : rankMicros, nextSequence++, changes);
         if (group.rankMicros() > emittedMicros) {
             pendingGroups.add(group);
             pendingBytes += countBytes(group);
+            if (group.timestampMicros() < rankMicros) {
+                raisedTimestamps.add(group.timestampMicros());
+            }
         }
         return group;
     }
@@ -168,6 +181,7 @@ final class ChangeSequencer implements ExecutionListener {
     private void restartAt(long newWatermarkMicros, long unknownThroughMicros) {
         emitBlocks();
         pendingGroups.clear();
+        raisedTimestamps.clear();
         pendingBytes = 0;
         unindexedGroups.clear();
         ranks = new KeyRanks();
@@ -181,24 +195,41 @@ final class ChangeSequencer implements ExecutionListener {
         while (!pendingGroups.isEmpty() && pendingGroups.first().rankMicros() <= watermarkMicros) {
             Group group = pendingGroups.removeFirst();
             pendingBytes -= countBytes(group);
+            if (group.timestampMicros() < group.rankMicros()) {
+                raisedTimestamps.remove(group.timestampMicros());
+            }
             boolean endsRank = pendingGroups.isEmpty() || pendingGroups.first().rankMicros() > group.rankMicros();
             if (endsRank && builder.isEmpty() && group.changes().countBytes() >= MIN_UNCOPIED_BYTES) {
+                recordCompleteTime(group.rankMicros());
                 output.accept(group.changes().extendRange(emittedMicros));
                 emittedMicros = group.rankMicros();
                 continue;
             }
             builder.addBlock(group.changes());
             if (endsRank && (builder.isFull() || isNextGroupLarge())) {
+                recordCompleteTime(group.rankMicros());
                 emitBlock(group.rankMicros());
             }
         }
         if (watermarkMicros > emittedMicros) {
+            recordCompleteTime(watermarkMicros);
             emitBlock(watermarkMicros);
         }
         while (!unindexedGroups.isEmpty() && unindexedGroups.first().rankMicros() <= watermarkMicros) {
             unindexedGroups.removeFirst();
         }
         ranks.dropRanksThrough(watermarkMicros);
+    }
+
+    /** Every command up to the watermark has executed, so only a pending one can have a timestamp up to {@code rankMicros}. */
+    private void recordCompleteTime(long rankMicros) {
+        Multiset.Entry<Long> earliest = raisedTimestamps.firstEntry();
+        completeTimes.addSample(
+                rankMicros, earliest == null ? rankMicros : Math.min(rankMicros, earliest.getElement() - 1));
+    }
+
+    CompleteTimes getCompleteTimes() {
+        return completeTimes;
     }
 
     private boolean isNextGroupLarge() {

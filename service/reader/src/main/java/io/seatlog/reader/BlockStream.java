@@ -5,6 +5,7 @@ import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import io.seatlog.api.FeedBlock;
 import io.seatlog.feed.BlockCodec;
+import io.seatlog.feed.ChangeBlock;
 import io.seatlog.server.feed.StateReplayer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,13 +25,17 @@ final class BlockStream implements AutoCloseable {
     /** A voter with a quorum sends a block at least every 60 ms. */
     static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
 
+    /** For a source of release 0.5.0: the most that one predecessor can raise a rank. */
+    private static final long UNSTATED_RANK_LEAD_MICROS = 1_000_000;
+
     private static final int MAX_PREPARED_BLOCKS = 2;
 
     /**
      * @param clusterMicros the source's time when it sent the block
      * @param backlogMicros how far its feed extended beyond the block then
+     * @param completeMicros see {@link io.seatlog.feed.CompleteTimes}
      */
-    record Item(StateReplayer.PreparedBlock prepared, long clusterMicros, long backlogMicros) {}
+    record Item(StateReplayer.PreparedBlock prepared, long clusterMicros, long backlogMicros, long completeMicros) {}
 
     private final BlockingClientCall<?, FeedBlock> call;
     private final StateReplayer replayer;
@@ -78,11 +83,15 @@ final class BlockStream implements AutoCloseable {
         if (message == null) {
             throw new IOException("the stream has ended");
         }
-        var bytes = ByteBuffer.wrap(message.getBlock().toByteArray());
+        ChangeBlock block =
+                BlockCodec.decodeBlock(ByteBuffer.wrap(message.getBlock().toByteArray()));
         return new Item(
-                replayer.prepareBlock(BlockCodec.decodeBlock(bytes)),
+                replayer.prepareBlock(block),
                 message.getClusterMicros(),
-                message.getBacklogMicros());
+                message.getBacklogMicros(),
+                message.hasCompleteMicros()
+                        ? message.getCompleteMicros()
+                        : block.throughMicros() - UNSTATED_RANK_LEAD_MICROS);
     }
 
     @Override

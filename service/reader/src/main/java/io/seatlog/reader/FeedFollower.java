@@ -304,6 +304,7 @@ final class FeedFollower {
             heapGate.checkState();
             awaitConfirmation();
             long applyStartNanos = System.nanoTime();
+            clock.getCompleteTimes().addSample(item.prepared().block().throughMicros(), item.completeMicros());
             applyBlock(state, item.prepared());
             clock.recordAppliedBlock(item.clusterMicros() - item.backlogMicros(), System.nanoTime() - applyStartNanos);
             long elapsedNanos = System.nanoTime() - checkNanos;

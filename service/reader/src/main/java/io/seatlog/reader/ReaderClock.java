@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
+import io.seatlog.feed.CompleteTimes;
 import io.seatlog.server.catalog.ReadRefusal;
 import io.seatlog.server.catalog.StateClock;
 import java.util.List;
@@ -35,6 +36,7 @@ final class ReaderClock implements StateClock {
     private final LongSupplier readWallMillis;
     private final LongSupplier readNanos;
     private final ReadThrottle throttle;
+    private final CompleteTimes completeTimes = new CompleteTimes();
     private volatile @Nullable Sample sample;
 
     /** 0 while the state must not be served. */
@@ -80,7 +82,17 @@ final class ReaderClock implements StateClock {
         throttle.awaitPauseEnd();
     }
 
-    /** The state reflects every change through {@code throughMicros}. */
+    /** Needs a sample for each rank that is published. */
+    CompleteTimes getCompleteTimes() {
+        return completeTimes;
+    }
+
+    @Override
+    public long findCompleteMillis(long rankMicros) {
+        return CompleteTimes.toCompleteMillis(completeTimes.findCompleteMicros(rankMicros));
+    }
+
+    /** The state reflects every change through the rank {@code throughMicros}. */
     void publishState(long throughMicros) {
         stateMicros = throughMicros;
     }
@@ -122,7 +134,7 @@ final class ReaderClock implements StateClock {
                     Status.UNAVAILABLE,
                     micros == 0 ? "the reader is loading its state" : "the reader's changes differ from a voter's");
         }
-        return micros / 1000;
+        return findCompleteMillis(micros);
     }
 
     @Override
@@ -149,7 +161,7 @@ final class ReaderClock implements StateClock {
         if (micros == 0) {
             return new LogStatus(LogStatus.State.STARTING, List.of(), Map.of(), notices);
         }
-        long lagMillis = Math.max(0, readCurrentMillis() - micros / 1000);
+        long lagMillis = Math.max(0, readCurrentMillis() - findCompleteMillis(micros));
         return new LogStatus(
                 isDisputed
                         ? LogStatus.State.DISPUTED

@@ -49,6 +49,9 @@ final class ReaderFeed implements FeedHost, AutoCloseable {
     /** After a reload, {@code block} can overlap the feed, or leave a gap. One thread at a time may call this. */
     void addConfirmedBlock(ChangeBlock block) {
         if (block.throughMicros() > feed.getHeadMicros()) {
+            feed.getCompleteTimes()
+                    .addSample(
+                            block.throughMicros(), clock.getCompleteTimes().findCompleteMicros(block.throughMicros()));
             feed.addBlock(block.selectRange(feed.getHeadMicros(), Long.MAX_VALUE));
         }
     }
@@ -70,6 +73,11 @@ final class ReaderFeed implements FeedHost, AutoCloseable {
     @Override
     public long getWatermarkMicros() {
         return feed.getHeadMicros();
+    }
+
+    @Override
+    public long getCompleteMicros() {
+        return feed.getCompleteTimes().findCompleteMicros(feed.getHeadMicros());
     }
 
     @Override

@@ -12,10 +12,23 @@ class ReaderClockTest {
     private long nanos;
     private final ReaderClock clock = new ReaderClock(5_000, () -> wallMillis, () -> nanos);
 
+    private void publishState(long rankMicros) {
+        clock.getCompleteTimes().addSample(rankMicros, rankMicros);
+        clock.publishState(rankMicros);
+    }
+
+    @Test
+    void stateHasTheCompleteTimeOfItsRank() throws StatusException {
+        clock.getCompleteTimes().addSample(100_000_000, 99_950_500);
+        clock.publishState(100_000_000);
+
+        assertThat(clock.readStateMillis()).isEqualTo(99_949);
+    }
+
     @Test
     void stateIsRefusedBeforeItIsPublishedAndAfterItIsWithdrawn() throws StatusException {
         assertThatThrownBy(clock::readStateMillis).hasMessageContaining("loading");
-        clock.publishState(100_000_000);
+        publishState(100_000_999);
         assertThat(clock.readStateMillis()).isEqualTo(100_000);
         clock.withdrawState();
         assertThatThrownBy(clock::readStateMillis).hasMessageContaining("loading");
@@ -27,7 +40,7 @@ class ReaderClockTest {
         clock.resetClusterTime(100_000_000);
         nanos += 60_000_000_000L;
         clock.addClusterTime(100_010_000);
-        clock.publishState(100_010_000);
+        publishState(100_010_000);
         assertThat(clock.readCurrentMillis()).isBetween(159_900L, 160_000L);
         assertThat(clock.getStatus().state()).isEqualTo(LogStatus.State.CATCHING_UP);
     }
@@ -35,7 +48,7 @@ class ReaderClockTest {
     @Test
     void wallClockRevealsASuspensionThatStopsTheMonotonicClock() {
         clock.resetClusterTime(100_000_000);
-        clock.publishState(100_000_000);
+        publishState(100_000_000);
         assertThat(clock.getStatus().state()).isEqualTo(LogStatus.State.SERVING);
         wallMillis = 160_000;
         assertThat(clock.getStatus().state()).isEqualTo(LogStatus.State.CATCHING_UP);

@@ -71,6 +71,7 @@ final class ReadSide implements AutoCloseable {
 
     private volatile LongSupplier readClusterMicros = () -> System.currentTimeMillis() * 1000;
 
+    private volatile LongSupplier readPresentMicros = readClusterMicros;
     private volatile int replicaCount;
 
     /** The epoch for which the feed is connected. Only the sampler uses it. */
@@ -83,7 +84,10 @@ final class ReadSide implements AutoCloseable {
         progress = new ExecutionProgress(ClusterConfig.MAX_REPLICA_COUNT);
         feed = FeedServices.createFeed(config, dataDirectory);
         var feedHost = new ReplicaFeedHost(
-                () -> getStatus.get(), progress::getWatermarkMicros, () -> readClusterMicros.getAsLong());
+                () -> getStatus.get(),
+                progress::getWatermarkMicros,
+                () -> readClusterMicros.getAsLong(),
+                () -> readPresentMicros.getAsLong());
         feedServices = new FeedServices(config, feed, feedHost, inventory.getSeats()::getSeatCount);
         readers = new ReadersService(feed, feedHost);
         feedPeers = new FeedPeers(config, feed);
@@ -91,7 +95,7 @@ final class ReadSide implements AutoCloseable {
         mapReader = new SeatMapReader(
                 inventory.getSeats(),
                 progress::getWatermarkMicros,
-                () -> readClusterMicros.getAsLong(),
+                () -> readPresentMicros.getAsLong(),
                 cursors,
                 () -> getUngatedStatus.get());
         catalogReader = new ViewReader(
@@ -99,7 +103,7 @@ final class ReadSide implements AutoCloseable {
                 new ReplicaStateClock(
                         () -> getUngatedStatus.get(),
                         progress::getWatermarkMicros,
-                        () -> readClusterMicros.getAsLong()));
+                        () -> readPresentMicros.getAsLong()));
         salesMetrics = new SalesMetrics(memberId, System.currentTimeMillis() * 1000);
         overview = new Overview(name, config.getReplicasById(), inventory.getSeats()::getSeatCount);
         var _ = sampler.scheduleWithFixedDelay(
@@ -160,6 +164,7 @@ final class ReadSide implements AutoCloseable {
 
     void startSampling(CommandLog log, Replica replica, MemberDirectory members, FrontEnd frontEnd) {
         readClusterMicros = replica::readClusterMicros;
+        readPresentMicros = replica::readPresentMicros;
         getUngatedStatus = replica::getStatus;
         getStatus = log::getStatus;
         feed.startFeed();

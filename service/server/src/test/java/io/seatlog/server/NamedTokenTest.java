@@ -331,6 +331,39 @@ class NamedTokenTest {
         assertThat(otherFeedEnd).isNotDone();
     }
 
+    @Test
+    void revocationAppliesToALateBodyAndToALongPoll() throws Exception {
+        String token = tokenFile.addToken("agent", Set.of(Scope.READ, Scope.SELL, Scope.FEED));
+        waitForReadStatus(token, 200);
+        String hold = """
+                {"requestId": "%s", "operation": "hold", "seats": [%d], "owner": 1, "ttlMs": 60000}""";
+        String body = hold.formatted(FrontEndFixture.createRequestId(), 901);
+        String authorization = "Authorization: Bearer " + token + "\r\nHost:";
+        try (var poster = new HttpTestClient(replica.self.httpPort(), replica.createSslContext());
+                var poller = new HttpTestClient(replica.self.httpPort(), replica.createSslContext())) {
+            poller.sendText(HttpTestClient.formatGet("/v1/changes?seat=902&waitMs=20000")
+                    .replace("Host:", authorization));
+            poster.sendText(HttpTestClient.formatPost(body)
+                    .replace(body, "")
+                    .replace("Host:", "Expect: 100-continue\r\n" + authorization));
+            assertThat(poster.readHead().status()).isEqualTo(100);
+
+            tokenFile.revokeToken("agent");
+            waitForReadStatus(token, 401);
+
+            assertThat(poster.sendRequest(body).status()).isEqualTo(401);
+            replica.sendRequest(
+                    "POST",
+                    "/v1/commands",
+                    TOKENS.get(Scope.SELL),
+                    hold.formatted(FrontEndFixture.createRequestId(), 902));
+            assertThat(poller.readResponse().status()).isEqualTo(401);
+        }
+        assertThat(replica.sendRequest("GET", "/v1/seats/901", TOKENS.get(Scope.READ), "")
+                        .body())
+                .contains("FREE");
+    }
+
     /** A repeated POST bypasses the decoder and the token's lookup. */
     @Test
     void revocationEndsTheCommandsOfAnOpenHttpConnection() throws Exception {

@@ -120,7 +120,7 @@ class OpenApiTest {
                                 .collect(Collectors.toSet()),
                         operation
                                 .getSuccess()
-                                .at("/headers/Cache-Control/schema/const")
+                                .at("/headers/Cache-Control/schema/enum/0")
                                 .asString("no-store")))
                 .containsExactlyInAnyOrderElementsOf(served);
     }

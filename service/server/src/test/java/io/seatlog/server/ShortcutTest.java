@@ -100,6 +100,25 @@ class ShortcutTest implements StateClock {
     }
 
     @ParameterizedTest
+    @CsvSource({"2199, no-cache", "2200, max-age=1"})
+    void answerIsCacheableOnlyWithinTheCallersBound(long maxStalenessMillis, String expectedDirective)
+            throws IOException {
+        String request = formatGet(MAP + "?maxStalenessMs=" + maxStalenessMillis, "");
+        try (var client = new HttpTestClient(frontEnd.getHttpPort())) {
+            for (int count = 0; count < 2; count++) {
+                assertThat(client.sendRequest(request).headers()).containsEntry("cache-control", expectedDirective);
+            }
+        }
+    }
+
+    @Test
+    void headersOfAnObsoleteWebSocketHandshakeImplyNoBody() throws IOException {
+        assertThat(sendFirstRequest(formatGet(MAP, "Sec-WebSocket-Key1: a~Sec-WebSocket-Key2: b~"))
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             /v1/events/7/sections/0                    | ''                         | ''                         | 200 | true
             /v1/events/7/sections/1                    | ''                         | ''                         | 200 | true

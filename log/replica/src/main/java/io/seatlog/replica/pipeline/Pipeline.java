@@ -144,6 +144,11 @@ public final class Pipeline implements CommandLog {
         return protocol.readClusterMicros();
     }
 
+    /** Like {@link #readClusterMicros}, but not behind after a pause that the monotonic clock has omitted. */
+    public long readPresentMicros() {
+        return protocol.readPresentMicros();
+    }
+
     /** @param byteCount the encoded size of {@code envelope} */
     public void receiveEnvelope(int peer, Envelope envelope, int byteCount) {
         protocol.receiveEnvelope(peer, envelope, byteCount);

@@ -56,6 +56,8 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile long hedgingDelayMicros;
     private volatile SnapshotPriority snapshotPriority = SnapshotPriority.BACKGROUND;
     private volatile long clusterOffsetMicros;
+    private volatile long confirmedWallLeadMicros;
+    private volatile long storedMicros;
     private volatile long syncedPosition;
     private volatile Epoch epoch;
     private volatile Epoch latestEpoch;
@@ -90,7 +92,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         announceEpoch();
         core.start();
         criticalPeers = core.getCriticalPeers();
-        clusterOffsetMicros = core.getClusterOffsetMicros();
+        publishClock();
         publisher = new StatusPublisher(() -> this.core.getStatus());
         queue = new MonitoredStage<>(environment, this);
     }
@@ -190,6 +192,17 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         return environment.readMonotonicMicros() + clusterOffsetMicros;
     }
 
+    long readPresentMicros() {
+        long wallEstimateMicros = environment.readWallMicros() - confirmedWallLeadMicros;
+        return Math.max(readClusterMicros(), Math.max(wallEstimateMicros, storedMicros));
+    }
+
+    private void publishClock() {
+        clusterOffsetMicros = core.getClusterOffsetMicros();
+        confirmedWallLeadMicros = core.getConfirmedWallLeadMicros();
+        storedMicros = core.getStoredMicros();
+    }
+
     SnapshotPriority getSnapshotPriority() {
         return snapshotPriority;
     }
@@ -263,7 +276,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         isStoreFull = core.isStoreFull();
         criticalPeers = core.getCriticalPeers();
         hedgingDelayMicros = core.getHedgingDelayMicros();
-        clusterOffsetMicros = core.getClusterOffsetMicros();
+        publishClock();
         idleHeartbeats.setIdle(core.isIdle());
         publisher.publishIfDue(now);
         long remainingMicros = coreMonotonicMicros + pauseMicros - now;

@@ -34,7 +34,7 @@ public record ReplicaStateClock(
                     .withDescription("the replica is starting or stopping")
                     .asException();
         }
-        return watermarkMicros / 1000;
+        return findCompleteMillis(watermarkMicros);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.seatlog.server.catalog;
 
 import io.grpc.Status;
 import io.grpc.StatusException;
+import io.seatlog.feed.CompleteTimes;
 
 /** Says how old the state is from which a replica answers stale reads. Thread-safe. */
 public interface StateClock {
@@ -11,6 +12,11 @@ public interface StateClock {
      * @throws StatusException UNAVAILABLE while the state must not be served
      */
     long readStateMillis() throws StatusException;
+
+    /** Returns the Unix time through which a state with the feed cursor {@code cursorMicros} reflects every command. */
+    default long findCompleteMillis(long cursorMicros) {
+        return CompleteTimes.toCompleteMillis(cursorMicros);
+    }
 
     /** Precedes each read, and may block for some milliseconds while the state needs the CPU time to catch up. */
     default void yieldToUpdates() {}

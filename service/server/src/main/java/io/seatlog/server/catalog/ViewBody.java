@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.seatlog.api.ResponseMarker;
+import io.seatlog.server.http.CachePolicy;
 import io.seatlog.server.http.Response;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 record ViewBody(ViewJson json, @Nullable GzipPrefix gzip, long asOfMillis, long stalenessMillis) {
     /** The router's headers for a cacheable response, which ShortcutTest compares. */
-    private static final String CONSTANT_HEADERS = "\r\n" + ResponseMarker.NAME + ": " + ResponseMarker.VALUE
-            + "\r\ncache-control: max-age=1\r\nvary: authorization, accept-encoding";
+    private static final String CONSTANT_HEADERS =
+            "\r\n" + ResponseMarker.NAME + ": " + ResponseMarker.VALUE + "\r\nvary: authorization, accept-encoding";
 
     Response createResponse() {
         Map<String, String> headers = new HashMap<>(Map.of(
@@ -44,10 +45,11 @@ record ViewBody(ViewJson json, @Nullable GzipPrefix gzip, long asOfMillis, long 
     }
 
     /** Returns what the router makes of {@link #createResponse}. */
-    ByteBuf encodeResponse(ByteBufAllocator allocator) {
+    ByteBuf encodeResponse(ByteBufAllocator allocator, CachePolicy policy) {
         byte[] suffix = formatSuffix();
         int bodyBytes = suffix.length + countSharedBytes() + (gzip == null ? 0 : GzipPrefix.SUFFIX_OVERHEAD_BYTES);
-        byte[] head = formatHead("200 OK", "\r\ncontent-type: application/json\r\ncontent-length: " + bodyBytes);
+        byte[] head =
+                formatHead("200 OK", policy, "\r\ncontent-type: application/json\r\ncontent-length: " + bodyBytes);
         ByteBuf output = allocator.ioBuffer(head.length + bodyBytes).writeBytes(head);
         if (gzip == null) {
             return output.writeBytes(json.bytes(), 0, json.byteCount()).writeBytes(suffix);
@@ -56,13 +58,14 @@ record ViewBody(ViewJson json, @Nullable GzipPrefix gzip, long asOfMillis, long 
         return output;
     }
 
-    ByteBuf encodeNotModified(ByteBufAllocator allocator) {
-        byte[] head = formatHead("304 Not Modified", "");
+    ByteBuf encodeNotModified(ByteBufAllocator allocator, CachePolicy policy) {
+        byte[] head = formatHead("304 Not Modified", policy, "");
         return allocator.ioBuffer(head.length).writeBytes(head);
     }
 
-    private byte[] formatHead(String status, String contentHeaders) {
+    private byte[] formatHead(String status, CachePolicy policy, String contentHeaders) {
         return ("HTTP/1.1 " + status + CONSTANT_HEADERS + (gzip == null ? "" : "\r\ncontent-encoding: gzip")
+                        + "\r\ncache-control: " + policy.getDirective()
                         + "\r\netag: " + json.entityTag()
                         + "\r\nseatlog-as-of-ms: " + asOfMillis
                         + "\r\nseatlog-staleness-ms: " + stalenessMillis

@@ -58,7 +58,10 @@ public final class ViewRoutes {
         GetEventRequest.Builder read =
                 GetEventRequest.newBuilder().setEventId(parseLong("eventId", request.getPathParameter("eventId")));
         copyParameter(request, MAX_STALENESS, read::setMaxStalenessMs);
-        return convertAnswer(request, reader.readEvent(read.build()));
+        return convertCacheableAnswer(
+                request,
+                reader.readEvent(read.build()),
+                read.hasMaxStalenessMs() ? read.getMaxStalenessMs() : reader.getDefaultBound());
     }
 
     private CompletableFuture<Response> getSectionMap(Request request) throws InvalidInputException, StatusException {
@@ -66,7 +69,10 @@ public final class ViewRoutes {
                 .setEventId(parseLong("eventId", request.getPathParameter("eventId")))
                 .setSection(parseInteger("section", request.getPathParameter("section")));
         copyParameter(request, MAX_STALENESS, read::setMaxStalenessMs);
-        return convertAnswer(request, reader.readSectionMap(read.build()));
+        return convertCacheableAnswer(
+                request,
+                reader.readSectionMap(read.build()),
+                read.hasMaxStalenessMs() ? read.getMaxStalenessMs() : reader.getDefaultBound());
     }
 
     private CompletableFuture<Response> listCarts(Request request) throws InvalidInputException, StatusException {
@@ -86,6 +92,12 @@ public final class ViewRoutes {
         if (value != null) {
             setter.accept(parseLong(name, value));
         }
+    }
+
+    private static CompletableFuture<Response> convertCacheableAnswer(
+            Request request, ViewReader.Answer<?> answer, long maxStalenessMillis) {
+        CachePolicy policy = CachePolicy.selectForStaleRead(answer.stalenessMillis(), maxStalenessMillis);
+        return convertAnswer(request, answer).thenApply(response -> response.withCachePolicy(policy));
     }
 
     private static CompletableFuture<Response> convertAnswer(Request request, ViewReader.Answer<?> answer) {

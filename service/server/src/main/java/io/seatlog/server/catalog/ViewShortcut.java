@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.grpc.StatusException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.seatlog.server.http.CachePolicy;
 import io.seatlog.server.http.RepeatedRequest;
 import io.seatlog.server.http.Shortcut;
 import io.seatlog.server.submission.InvalidInputException;
@@ -42,9 +43,10 @@ final class ViewShortcut implements Shortcut {
                 ? reader.readSectionMap(eventId, (int) section, maxStalenessMillis)
                 : reader.readEvent(eventId, maxStalenessMillis);
         ViewBody body = answer.encodeBody(request.acceptsGzip());
+        CachePolicy policy = CachePolicy.selectForStaleRead(answer.stalenessMillis(), maxStalenessMillis);
         if (request.hasEntityTag(body.json().entityTag())) {
-            return body.encodeNotModified(allocator);
+            return body.encodeNotModified(allocator, policy);
         }
-        return body.countSharedBytes() > MAX_COPIED_BYTES ? null : body.encodeResponse(allocator);
+        return body.countSharedBytes() > MAX_COPIED_BYTES ? null : body.encodeResponse(allocator, policy);
     }
 }

@@ -15,12 +15,22 @@ public interface FeedHost {
     /** Whether the process keeps up with the cluster, as far as it knows. */
     boolean isServing();
 
-    /** Returns the timestamp through which its state reflects every command. */
+    /** Returns the rank through which its state reflects every command. */
     long getWatermarkMicros();
+
+    /** Returns the timestamp through which it does. */
+    default long getCompleteMicros() {
+        return getWatermarkMicros();
+    }
 
     long readClusterMicros();
 
+    /** Returns the time from which staleness is measured. */
+    default long readPresentMicros() {
+        return readClusterMicros();
+    }
+
     default long computeStalenessMillis() {
-        return Math.max(0, readClusterMicros() - getWatermarkMicros()) / 1000;
+        return Math.max(0, readPresentMicros() - getCompleteMicros()) / 1000;
     }
 }

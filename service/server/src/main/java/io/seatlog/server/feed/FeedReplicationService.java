@@ -108,6 +108,7 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
             return FeedBlock.newBuilder()
                     .setBlock(UnsafeByteOperations.unsafeWrap(bytes))
                     .setClusterMicros(queries.host.readClusterMicros())
+                    .setCompleteMicros(queries.feed.getCompleteTimes().findCompleteMicros(cursorMicros))
                     .setBacklogMicros(Math.max(0, queries.feed.getHeadMicros() - cursorMicros))
                     .build();
         }

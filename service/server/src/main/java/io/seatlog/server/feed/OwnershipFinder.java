@@ -17,6 +17,7 @@ import io.seatlog.feed.BlockReader;
 import io.seatlog.feed.Change;
 import io.seatlog.feed.ChangeBlock;
 import io.seatlog.feed.ChangeFeed;
+import io.seatlog.feed.CompleteTimes;
 import io.seatlog.feed.MissingChangesException;
 import io.seatlog.mapping.RequestMapper;
 import io.seatlog.seats.SeatOperation;
@@ -56,23 +57,30 @@ final class OwnershipFinder {
         FeedQueries.checkTime("time", request.getAtMs());
     }
 
-    /** Returns the last rank of the requested millisecond, or 0 without one. */
-    long getRequiredHeadMicros() {
-        return request.hasAtMs() ? request.getAtMs() * 1000 + 999 : 0;
+    /** Whether {@code feed} has every change up to the requested time. */
+    boolean isAnswerable(ChangeFeed feed) {
+        return request.getAtMs() <= findCompleteMillis(feed, feed.getHeadMicros());
+    }
+
+    private static long findCompleteMillis(ChangeFeed feed, long headMicros) {
+        return CompleteTimes.toCompleteMillis(feed.getCompleteTimes().findCompleteMicros(headMicros));
     }
 
     /** Reads files. */
     Ownership findOwnership(ChangeFeed feed) throws StatusException {
         long headMicros = feed.getHeadMicros();
-        long throughMicros = request.hasAtMs() ? getRequiredHeadMicros() : headMicros;
-        if (headMicros == 0 || throughMicros > headMicros) {
+        long completeMillis = findCompleteMillis(feed, headMicros);
+        long atMillis = request.hasAtMs() ? request.getAtMs() : completeMillis;
+        if (headMicros == 0 || atMillis > completeMillis) {
             throw Status.UNAVAILABLE
-                    .withDescription("this replica's history ends at " + Instant.ofEpochMilli(headMicros / 1000))
+                    .withDescription("this replica's history ends at " + Instant.ofEpochMilli(completeMillis))
                     .asException();
         }
+        long throughMicros =
+                Math.min(headMicros, CompleteTimes.toEndMicros(atMillis) + CompleteTimes.MAX_RANK_LEAD_MICROS);
         try {
-            Ownership.Builder ownership = scanChanges(new BackwardScan(feed, listTerms(), throughMicros));
-            ownership.setAtMs(throughMicros / 1000);
+            Ownership.Builder ownership = scanChanges(new BackwardScan(feed, listTerms(), throughMicros), atMillis);
+            ownership.setAtMs(atMillis);
             if (ownership.getState() == SeatState.HELD && ownership.getExpiresAtMs() <= ownership.getAtMs()) {
                 ownership.setState(SeatState.FREE).clearOwner();
             }
@@ -90,11 +98,17 @@ final class OwnershipFinder {
                 : new long[] {seatTerm, InventorySchema.getCreationTerm(request.getEvent())};
     }
 
-    private Ownership.Builder scanChanges(BackwardScan scan) throws MissingChangesException {
+    /** Starts at the last change with a time up to {@code atMillis}. Its predecessors count whatever their times are. */
+    private Ownership.Builder scanChanges(BackwardScan scan, long atMillis) throws MissingChangesException {
+        boolean hasReachedTime = false;
         long extendedExpiryMs = 0;
         for (ChangeBlock block = scan.readPreviousBlock(); block != null; block = scan.readPreviousBlock()) {
             for (SeatChange change : listSeatChanges(block).reversed()) {
                 Ownership.Builder ownership = change.ownership();
+                hasReachedTime |= ownership.getChangedAtMs() <= atMillis;
+                if (!hasReachedTime) {
+                    continue;
+                }
                 extendedExpiryMs = Math.max(extendedExpiryMs, ownership.getExpiresAtMs());
                 if (change.isFinal()) {
                     return extendedExpiryMs == 0 ? ownership : ownership.setExpiresAtMs(extendedExpiryMs);

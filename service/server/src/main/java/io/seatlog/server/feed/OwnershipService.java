@@ -49,8 +49,7 @@ final class OwnershipService extends SeatHistoryGrpc.SeatHistoryImplBase {
         }
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MILLIS);
         TransferLimiter.Permit permit = runner.acquirePermit(stream);
-        return runner.runQuery(() -> queries.feed.getHeadMicros() < finder.getRequiredHeadMicros()
-                                && System.nanoTime() - deadlineNanos < 0
+        return runner.runQuery(() -> !finder.isAnswerable(queries.feed) && System.nanoTime() - deadlineNanos < 0
                         ? null
                         : finder.findOwnership(queries.feed))
                 .whenComplete((_, _) -> permit.releasePermit());

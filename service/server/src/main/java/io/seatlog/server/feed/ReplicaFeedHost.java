@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param status returns null while the replica's status is unknown
  */
 public record ReplicaFeedHost(
-        Supplier<@Nullable LogStatus> status, LongSupplier watermarkMicros, LongSupplier clusterMicros)
+        Supplier<@Nullable LogStatus> status,
+        LongSupplier watermarkMicros,
+        LongSupplier clusterMicros,
+        LongSupplier presentMicros)
         implements FeedHost {
     @Override
     public void checkAvailable() throws StatusException {
@@ -48,5 +51,10 @@ public record ReplicaFeedHost(
     @Override
     public long readClusterMicros() {
         return clusterMicros.getAsLong();
+    }
+
+    @Override
+    public long readPresentMicros() {
+        return presentMicros.getAsLong();
     }
 }

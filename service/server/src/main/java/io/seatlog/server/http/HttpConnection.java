@@ -223,21 +223,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             return;
         }
         Router.Match match = router.matchRequest(head);
-        if (security != null && haveTokensChanged()) {
-            tokens = security.getTokens();
-            knownHeaders = null;
-            knownPost = null;
-            decodedPostCount = 0;
+        if (!authenticateCaller(match)) {
+            return;
         }
-        caller = security == null ? Caller.UNRESTRICTED : security.authenticateRequest(head);
-        if (!match.route().access().isPublic()) {
-            if (caller.isAnonymous()) {
-                rejectRequest(HttpResponseStatus.UNAUTHORIZED, ClientSecurity.REJECTION_MESSAGE);
-                return;
-            }
-            connection.markAuthenticated();
-        }
-        long contentLength = HttpUtil.getContentLength(head, 0L);
+        long contentLength = RequestDecoder.hasBody(head) ? HttpUtil.getContentLength(head, 0L) : 0;
         if (contentLength > match.route().maxBodyBytes()) {
             rejectOversizedBody(match, Long.toString(contentLength));
             return;
@@ -251,6 +240,25 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         }
     }
 
+    /** Returns false if it has rejected the request. */
+    private boolean authenticateCaller(Router.Match match) {
+        if (security != null && haveTokensChanged()) {
+            tokens = security.getTokens();
+            knownHeaders = null;
+            knownPost = null;
+            decodedPostCount = 0;
+        }
+        caller = security == null ? Caller.UNRESTRICTED : security.authenticateRequest(match.head());
+        if (!match.route().access().isPublic()) {
+            if (caller.isAnonymous()) {
+                rejectRequest(HttpResponseStatus.UNAUTHORIZED, ClientSecurity.REJECTION_MESSAGE);
+                return false;
+            }
+            connection.markAuthenticated();
+        }
+        return true;
+    }
+
     private void appendContent(Router.Match match, HttpContent content) throws IOException {
         ByteBuf bytes = content.content();
         int bodyBytes = body.size() + bytes.readableBytes();
@@ -262,7 +270,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         bytes.readBytes(body, bytes.readableBytes());
         if (content instanceof LastHttpContent) {
             request = null;
-            dispatchRequest(match, takeBody());
+            byte[] wholeBody = takeBody();
+            // The caller decides how long after the head the body arrives.
+            if (!haveTokensChanged() || authenticateCaller(match)) {
+                dispatchRequest(match, wholeBody);
+            }
         }
     }
 
@@ -285,10 +297,31 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         PendingResponse pending = reserveResponse();
         pending.weight = head.method().equals(HttpMethod.POST) ? 1 : OTHER_REQUEST_WEIGHT;
         pendingWeight += pending.weight;
+        TokenTable requestTokens = tokens;
         var _ = Router.handleRequest(
                         match, bodyBytes, caller, connection.socketOutput, permit -> pending.permit = permit)
-                .thenAcceptAsync(response -> completeResponse(pending, response), this::runOnEventLoop);
+                .thenAcceptAsync(
+                        response -> completeResponse(
+                                pending,
+                                isReadRevoked(match, requestTokens)
+                                        ? encodeRejection(
+                                                HttpResponseStatus.UNAUTHORIZED,
+                                                ClientSecurity.REJECTION_MESSAGE,
+                                                List.of(),
+                                                head.method().equals(HttpMethod.HEAD))
+                                        : response),
+                        this::runOnEventLoop);
         updateReading();
+    }
+
+    /** A long poll can outlast its token. A command keeps its result, since an error would deny that it has executed. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isReadRevoked(Router.Match match, @Nullable TokenTable requestTokens) {
+        return security != null
+                && security.getTokens() != requestTokens
+                && match.route().method().equals(HttpMethod.GET)
+                && !security.authenticateRequest(match.head())
+                        .hasAccess(match.route().access());
     }
 
     private void runOnEventLoop(Runnable task) {
@@ -311,14 +344,17 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         request = null;
         acceptingRequests = false;
         lingerRequired = true;
-        List<String> headers = new ArrayList<>(List.of(CLOSE_HEADER));
+        completeResponse(reserveResponse(), encodeRejection(status, message, List.of(CLOSE_HEADER), isHeadRequest));
+    }
+
+    private static OutgoingResponse encodeRejection(
+            HttpResponseStatus status, String message, List<String> extraHeaders, boolean omitsBody) {
+        List<String> headers = new ArrayList<>(extraHeaders);
         if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
             ClientSecurity.HTTP_CHALLENGES.forEach(challenge -> headers.add("www-authenticate: " + challenge));
         }
-        completeResponse(
-                reserveResponse(),
-                OutgoingResponse.encodeResponse(
-                        Response.createError(status, message), CachePolicy.NO_STORE, headers, isHeadRequest));
+        return OutgoingResponse.encodeResponse(
+                Response.createError(status, message), CachePolicy.NO_STORE, headers, omitsBody);
     }
 
     private PendingResponse reserveResponse() {

@@ -37,8 +37,10 @@ record OutgoingResponse(byte[] head, ByteString body) {
         for (String header : extraHeaders) {
             head.append("\r\n").append(header);
         }
-        head.append("\r\n" + ResponseMarker.NAME + ": " + ResponseMarker.VALUE + "\r\ncache-control: ")
-                .append(cachePolicy.getDirective());
+        head.append("\r\n" + ResponseMarker.NAME + ": " + ResponseMarker.VALUE);
+        if (!response.headers().containsKey(Response.CACHE_CONTROL_HEADER)) {
+            head.append("\r\ncache-control: ").append(cachePolicy.getDirective());
+        }
         if (cachePolicy != CachePolicy.NO_STORE && !response.headers().containsKey("vary")) {
             // Some caches ignore the rule against sharing the response to an authorized request.
             head.append("\r\nvary: authorization");

@@ -2,10 +2,12 @@ package io.seatlog.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
@@ -62,6 +64,16 @@ final class RequestDecoder extends HttpRequestDecoder {
     protected HttpMessage createMessage(String[] initialLine) throws Exception {
         headerCount = 0;
         return super.createMessage(initialLine);
+    }
+
+    /** Netty would also expect one after the headers of an obsolete WebSocket handshake. */
+    static boolean hasBody(HttpMessage head) {
+        return HttpUtil.isContentLengthSet(head) || head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING);
+    }
+
+    @Override
+    protected boolean isContentAlwaysEmpty(HttpMessage head) {
+        return !hasBody(head);
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.Map;
 public record Response(HttpResponseStatus status, String contentType, ByteString body, Map<String, String> headers) {
     static final String ENTITY_TAG_HEADER = "etag";
 
+    static final String CACHE_CONTROL_HEADER = "cache-control";
     private static final int ENTITY_TAG_BYTES = 16;
     private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults();
 
@@ -56,6 +57,11 @@ public record Response(HttpResponseStatus status, String contentType, ByteString
         var newHeaders = new HashMap<>(headers);
         newHeaders.put(name, value);
         return new Response(status, contentType, body, newHeaders);
+    }
+
+    /** Replaces the policy of a route that permits caching. */
+    public Response withCachePolicy(CachePolicy policy) {
+        return withHeader(CACHE_CONTROL_HEADER, policy.getDirective());
     }
 
     /** A proxy that compresses the body makes the tag weak. */

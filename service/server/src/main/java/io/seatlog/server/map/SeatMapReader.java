@@ -80,7 +80,12 @@ public final class SeatMapReader implements AutoCloseable {
         this.clock = clock;
         this.inventory = inventory;
         this.cursors = cursors;
-        cache = new SeatMapCache(inventory, getWatermarkMicros);
+        cache = new SeatMapCache(inventory, getWatermarkMicros, clock::findCompleteMillis);
+    }
+
+    /** Returns the staleness beyond which a map is refused. */
+    long getDefaultBound() {
+        return clock.getDefaultMaxStalenessMillis();
     }
 
     /** Returns the number of seats that {@code request} asks for. */
@@ -142,20 +147,18 @@ public final class SeatMapReader implements AutoCloseable {
         long stalenessMillis;
         try {
             range = cache.readRange(firstSeat, seatCount, System.nanoTime());
-            stalenessMillis =
-                    clock.checkStaleness(range.watermarkMicros() / 1000, clock.getDefaultMaxStalenessMillis());
+            stalenessMillis = clock.checkStaleness(range.asOfMillis(), getDefaultBound());
         } catch (StatusException exception) {
             throw new CompletionException(exception);
         } catch (RestoreInProgressException exception) {
             throw new CompletionException(
                     Status.UNAVAILABLE.withDescription(exception.getMessage()).asException());
         }
-        long asOfMillis = range.watermarkMicros() / 1000;
         return PackedSeatMap.newBuilder()
                 .setFirstSeat(firstSeat)
                 .setSeatCount(seatCount)
                 .setStates(range.states())
-                .setAsOfMs(asOfMillis)
+                .setAsOfMs(range.asOfMillis())
                 .setStalenessMs(stalenessMillis)
                 .setCursor(cursors.formatCursor(range.watermarkMicros()))
                 .build();

@@ -41,15 +41,16 @@ public final class SeatMapRoute {
             range.setSeatCount(InvalidInputException.parseInteger("seatCount", seatCount));
         }
         request.holdPermit(reader.reserveResponse(range.build(), request.getResponseStream()));
-        return reader.readSeatMap(range.build()).thenApply(SeatMapRoute::convertSeatMap);
+        return reader.readSeatMap(range.build()).thenApply(this::convertSeatMap);
     }
 
-    private static Response convertSeatMap(PackedSeatMap seatMap) {
+    private Response convertSeatMap(PackedSeatMap seatMap) {
         return Response.createContent("application/octet-stream", seatMap.getStates())
                 .withHeader("seatlog-first-seat", Integer.toString(seatMap.getFirstSeat()))
                 .withHeader("seatlog-seat-count", Integer.toString(seatMap.getSeatCount()))
                 .withHeader("seatlog-as-of-ms", Long.toString(seatMap.getAsOfMs()))
                 .withHeader("seatlog-staleness-ms", Long.toString(seatMap.getStalenessMs()))
-                .withHeader("seatlog-cursor", seatMap.getCursor());
+                .withHeader("seatlog-cursor", seatMap.getCursor())
+                .withCachePolicy(CachePolicy.selectForStaleRead(seatMap.getStalenessMs(), reader.getDefaultBound()));
     }
 }

@@ -20,7 +20,7 @@ class SeatMapCacheTest {
 
     private final SeatInventory inventory = new SeatInventory(SEAT_COUNT);
     private long watermarkMicros = 5_000;
-    private final SeatMapCache cache = new SeatMapCache(inventory, () -> watermarkMicros);
+    private final SeatMapCache cache = new SeatMapCache(inventory, () -> watermarkMicros, micros -> micros / 1000);
 
     private void executeCommand(SeatOperation operation, int seat, long ttlMillis) {
         var payload = new ByteWriter(16);

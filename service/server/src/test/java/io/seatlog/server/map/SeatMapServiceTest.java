@@ -36,7 +36,7 @@ class SeatMapServiceTest {
             .setSeatCount(SeatMapReader.MAX_SEATS_PER_REQUEST)
             .build();
 
-    private volatile long watermarkMicros = 5_000_000;
+    private volatile long watermarkMicros = 5_000_999;
     private volatile LogStatus status = createStatus(LogStatus.State.SERVING);
     private final SeatMapReader reader = new SeatMapReader(
             new SeatInventory(9_000_000),

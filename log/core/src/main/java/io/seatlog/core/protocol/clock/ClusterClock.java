@@ -74,6 +74,11 @@ public final class ClusterClock {
     private long wallOffset;
     private long wallOffsetBeforeStep;
     private long offset;
+    /** When the wall clock last gained on the monotonic clock, which a pause of the machine can cause. */
+    private long wallGainedAt;
+    /** See {@link #getConfirmedWallLeadMicros}. */
+    private long confirmedWallLead;
+
     private StoredTime storedTime = StoredTime.UNKNOWN;
     private long provenMicros;
     private long adjustedAt;
@@ -114,6 +119,8 @@ public final class ClusterClock {
         wallOffset = previous.wallOffset;
         wallOffsetBeforeStep = previous.wallOffsetBeforeStep;
         offset = previous.offset;
+        wallGainedAt = previous.wallGainedAt;
+        confirmedWallLead = previous.confirmedWallLead;
         abandonedOffset = previous.abandonedOffset;
         storedTime = previous.storedTime;
         leadOverMajority = previous.leadOverMajority;
@@ -148,6 +155,10 @@ public final class ClusterClock {
 
     public void setTime(long newMonotonicMicros, long wallMicros) {
         monotonicMicros = newMonotonicMicros;
+        if (phase != Phase.UNSET
+                && wallMicros - newMonotonicMicros - wallOffset > ClockJumpFilter.STANDSTILL_THRESHOLD) {
+            wallGainedAt = newMonotonicMicros;
+        }
         wallOffset = wallMicros - newMonotonicMicros;
         offset = phase == Phase.UNSET ? wallOffset : offset;
         if (Math.abs(wallOffset - offset) <= ClockReadings.STEP_THRESHOLD) {
@@ -212,6 +223,11 @@ public final class ClusterClock {
     /** Returns the local wall clock minus cluster time. */
     public long getWallClockLeadMicros() {
         return wallOffset - offset;
+    }
+
+    /** Returns {@link #getWallClockLeadMicros} as it was when a majority last confirmed that cluster time had not stood still. */
+    public long getConfirmedWallLeadMicros() {
+        return confirmedWallLead;
     }
 
     /** Returns how far cluster time is ahead of the wall clocks of a majority; negative if it is behind them. */
@@ -370,11 +386,22 @@ public final class ClusterClock {
         long maxWallOffset = offset + FutureRequestId.MAX_LEAD_MICROS + retryWindowMicros;
         maxLagMicros = readings.findMajorityUpperBound(offset, maxWallOffset) - offset;
         verifiedAt = findVerificationTime(maxWallOffset);
+        confirmWallLead();
         // The first majority after a discard may include a fast clock, which the remaining samples would outvote.
         hasAppliedSamples = hasAppliedSamples
                 || getMaxLagMicros() == 0
                 || !isAwaitingPeers
                 || samplesByPeer.size() >= jumpFilter.countRecentPeers(monotonicMicros);
+    }
+
+    private void confirmWallLead() {
+        long agreeingPeerCount = samplesByPeer.values().stream()
+                .filter(sample -> sample.echoedMicros >= wallGainedAt
+                        && sample.reading.cluster().lower() <= offset + ClockJumpFilter.STANDSTILL_THRESHOLD)
+                .count();
+        if (agreeingPeerCount + 1 >= majoritySize) {
+            confirmedWallLead = wallOffset - offset;
+        }
     }
 
     /**
