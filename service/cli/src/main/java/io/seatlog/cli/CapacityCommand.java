@@ -37,7 +37,7 @@ final class CapacityCommand implements Callable<Integer> {
         ClusterConfig current = view.config().withCapacity(view.epoch().getCapacityMap());
         ClusterConfig next = current.withCapacity(capacity);
         int exitCode = next.settings().equals(current.settings())
-                ? ExitCode.OK
+                ? capacity.isEmpty() ? ExitCode.OK : epochs.confirmEpoch(view)
                 : epochs.startEpoch(view, view.planCapacity(capacity));
         if (exitCode == ExitCode.OK) {
             var text = new StringJoiner(System.lineSeparator());

@@ -1,5 +1,9 @@
 package io.seatlog.cli;
 
+import java.nio.file.Files;
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import io.grpc.StatusRuntimeException;
 import io.seatlog.api.members.Epoch;
 import io.seatlog.api.members.Member;
@@ -79,10 +83,19 @@ final class EpochOptions {
             printError("the outcome is unknown: " + reason + ". See 'seatlog member list'.");
             return ExitCode.OUTCOME_UNKNOWN;
         }
+        return waitUntilStarted(view, successor);
+    }
+
+    /** Returns the exit code of a repeated command whose change the current epoch already has. */
+    int confirmEpoch(EpochView view) throws InterruptedException {
+        return waitUntilStarted(view, view.epoch());
+    }
+
+    private int waitUntilStarted(EpochView view, Epoch successor) throws InterruptedException {
         if (!admin.waitUntilStarted(view, successor, timeout.multipliedBy(START_TIMEOUT_FACTOR))) {
             printError(("epoch %d is decided, but has not started. Keep every member of epoch %d running until"
                             + " 'seatlog member list' shows it.")
-                    .formatted(successor.getNumber(), view.epoch().getNumber()));
+                    .formatted(successor.getNumber(), successor.getNumber() - 1));
             return ExitCode.OUTCOME_UNKNOWN;
         }
         return ExitCode.OK;
@@ -107,9 +120,33 @@ final class EpochOptions {
         return ExitCode.OK;
     }
 
-    /** Returns the exit code of a removal that has started. */
-    int waitUntilHistoryIsCopied(EpochView view, Epoch successor) throws InterruptedException {
-        if (admin.waitUntilHistoryIsCopied(view, successor, timeout.multipliedBy(START_TIMEOUT_FACTOR))) {
+    /** Returns the {@code names} that the epoch lacks, but the configuration file has or once had. Any other may be misspelled. */
+    List<String> selectFormerMembers(EpochView view, List<String> names) throws IOException {
+        Set<String> formerNames = new HashSet<>(storedConfig.getReplicaNames());
+        Path file = ConnectionOptions.resolveConfigFile(configPath);
+        for (long number = 1; number < view.epoch().getNumber(); number++) {
+            Path previous = resolvePreviousFile(file, number);
+            if (Files.exists(previous)) {
+                formerNames.addAll(ConfigFile.loadConfig(previous).getReplicaNames());
+            }
+        }
+        view.getReplicas().values().forEach(replica -> formerNames.remove(replica.name()));
+        return names.stream().filter(formerNames::contains).toList();
+    }
+
+    private static Path resolvePreviousFile(Path file, long epochNumber) {
+        return file.resolveSibling(file.getFileName() + ".epoch-" + epochNumber);
+    }
+
+    /**
+     * Returns the exit code of a removal that has started.
+     *
+     * @param mayHaveVoted false if only learners have left, whose copies of the feed never counted
+     */
+    int finishRemoval(EpochView view, Epoch successor, List<String> names, boolean mayHaveVoted) throws InterruptedException {
+        if (!mayHaveVoted || admin.waitUntilHistoryIsCopied(view, successor, timeout.multipliedBy(START_TIMEOUT_FACTOR))) {
+            names.forEach(name -> getWriter().printf("Stop %s, and delete its data directory.%n", name));
+            getWriter().println("Copy the cluster.toml to every machine.");
             return ExitCode.OK;
         }
         printError(
@@ -126,7 +163,7 @@ final class EpochOptions {
     void saveConfig(ClusterConfig current) throws IOException {
         if (isOutdated(current)) {
             Path file = ConnectionOptions.resolveConfigFile(configPath);
-            Path previous = file.resolveSibling(file.getFileName() + ".epoch-" + storedConfig.getEpochNumber());
+            Path previous = resolvePreviousFile(file, storedConfig.getEpochNumber());
             ConfigFile.copyConfig(file, previous);
             ConfigFile.saveConfig(current, file);
             getWriter().printf("Updated %s, and kept its previous content in %s.%n", file, previous.getFileName());

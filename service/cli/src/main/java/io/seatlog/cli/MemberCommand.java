@@ -1,5 +1,8 @@
 package io.seatlog.cli;
 
+import com.google.common.collect.Sets;
+import java.util.Collections;
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.api.members.Epoch;
@@ -130,10 +133,9 @@ final class MemberCommand {
         }
 
         private int addMembers(EpochView view) throws IOException, InterruptedException {
-            if (isAlreadyAdded(view)) {
-                epochs.saveConfig(view.config());
-                finishAddition(view.config(), view.listLearnerNames());
-                return ExitCode.OK;
+            List<ReplicaConfig> earlierNewcomers = listEarlierNewcomers(view);
+            if (earlierNewcomers.size() == newcomers.size()) {
+                return repeatAddition(view, earlierNewcomers);
             }
             var added = new TreeMap<Integer, ReplicaConfig>();
             parseNewcomers(view).forEach(replica -> added.put(view.epoch().getNextMemberId() + added.size(), replica));
@@ -147,23 +149,61 @@ final class MemberCommand {
             }
             int exitCode = epochs.changeEpoch(view, successor);
             if (exitCode == ExitCode.OK) {
-                finishAddition(nextConfig, names);
+                finishAddition(nextConfig, names, replacedNames);
             } else if (exitCode == ExitCode.OUTCOME_UNKNOWN) {
                 epochs.printError("no certificate was issued. Repeat this command to make or finish the change.");
             }
             return exitCode;
         }
 
-        /** Whether an earlier call, whose outcome was unknown, has taken effect. */
-        private boolean isAlreadyAdded(EpochView view) {
-            return view.epoch().getPromotion().getLearnersList().stream()
-                    .map(learner -> learner.getName() + "=" + learner.getHost())
-                    .toList()
-                    .equals(newcomers);
+        /** Returns the newcomers that an earlier call has added. Its outcome may have been unknown. */
+        private List<ReplicaConfig> listEarlierNewcomers(EpochView view) {
+            return view.config().replicas().stream()
+                    .filter(replica -> view.config().isAddedLater(replica.name())
+                            && newcomers.contains(replica.name() + "=" + replica.host()))
+                    .toList();
+        }
+
+        private int repeatAddition(EpochView view, List<ReplicaConfig> added) throws IOException, InterruptedException {
+            List<String> names = added.stream().map(ReplicaConfig::name).toList();
+            boolean areLearners = !Collections.disjoint(names, view.listLearnerNames());
+            checkArgument(
+                    !areLearners || Set.copyOf(names).equals(Set.copyOf(view.listLearnerNames())),
+                    "the learners of epoch %s are %s, expected %s",
+                    view.epoch().getNumber(), view.listLearnerNames(), names);
+            List<String> leavingNames = areLearners ? view.listLeavingNames() : List.of();
+            List<String> removedNames = epochs.selectFormerMembers(view, replacedNames);
+            checkArgument(
+                    Sets.difference(Set.copyOf(replacedNames), Set.copyOf(removedNames)).equals(Set.copyOf(leavingNames)),
+                    "%s was already added, and replaces %s, not %s. %s",
+                    String.join(" and ", names), leavingNames, replacedNames,
+                    areLearners ? "Cancel that with 'seatlog member remove " + String.join(" ", names) + "'" : "Use 'seatlog member remove'");
+            for (ReplicaConfig replica : added) {
+                checkArgument(
+                        basePort == null || hasBasePort(replica, basePort),
+                        "%s was already added with the HTTP port %s, but --base-port is %s",
+                        replica.name(), replica.httpPort(), basePort);
+            }
+            int exitCode = epochs.confirmEpoch(view);
+            if (exitCode != ExitCode.OK) {
+                return exitCode;
+            }
+            epochs.saveConfig(view.config());
+            if (areLearners) {
+                finishAddition(view.config(), names, leavingNames);
+            } else {
+                epochs.getWriter().printf("%s: voting in epoch %d.%n", String.join(", ", names), view.epoch().getNumber());
+            }
+            return removedNames.isEmpty() ? ExitCode.OK : epochs.finishRemoval(view, view.epoch(), removedNames, true);
+        }
+
+        /** The ports between the base port and its own belong to other replicas, or to former ones. */
+        private static boolean hasBasePort(ReplicaConfig replica, int firstPort) {
+            return replica.httpPort() >= firstPort && replica.httpPort() - firstPort <= ClusterConfig.MAX_REPLICA_COUNT;
         }
 
         /** A certificate names a member ID, which another newcomer can get until the change has started. */
-        private void finishAddition(ClusterConfig config, List<String> names) throws IOException {
+        private void finishAddition(ClusterConfig config, List<String> names, List<String> leavingNames) throws IOException {
             PrintWriter writer = epochs.getWriter();
             for (String name : config.security().isPresent() ? names : List.<String>of()) {
                 if (Files.notExists(config.security().orElseThrow().getCertificateFile(name))) {
@@ -175,7 +215,7 @@ final class MemberCommand {
             names.forEach(name ->
                     writer.printf("  seatlog server --config cluster.toml --name %s --data-dir DIRECTORY%n", name));
             writer.println("Wait for 'seatlog status --wait 15m', and copy the cluster.toml to the other members.");
-            replacedNames.forEach(name -> writer.printf("Only then stop %s, and delete its data directory.%n", name));
+            leavingNames.forEach(name -> writer.printf("Only then stop %s, and delete its data directory.%n", name));
         }
 
         private List<ReplicaConfig> parseNewcomers(EpochView view) {
@@ -206,19 +246,22 @@ final class MemberCommand {
 
         @Override
         public Integer call() throws IOException, InterruptedException {
-            return epochs.runOnCurrentEpoch(view -> {
-                Epoch successor = view.planRemoval(names);
-                int exitCode = epochs.changeEpoch(view, successor);
-                if (exitCode == ExitCode.OK
-                        && successor.getMembersCount() < view.epoch().getMembersCount()) {
-                    exitCode = epochs.waitUntilHistoryIsCopied(view, successor);
-                }
-                if (exitCode == ExitCode.OK) {
-                    names.forEach(name -> epochs.getWriter().printf("Stop %s, and delete its data directory.%n", name));
-                    epochs.getWriter().println("Copy the cluster.toml to every machine.");
-                }
+            return epochs.runOnCurrentEpoch(this::removeMembers);
+        }
+
+        /** An earlier call, whose outcome was unknown, may have removed some. */
+        private int removeMembers(EpochView view) throws IOException, InterruptedException {
+            List<String> removedNames = epochs.selectFormerMembers(view, names);
+            List<String> remainingNames = names.stream().filter(name -> !removedNames.contains(name)).toList();
+            Epoch successor = remainingNames.isEmpty() ? view.epoch() : view.planRemoval(remainingNames);
+            int exitCode = remainingNames.isEmpty() ? epochs.confirmEpoch(view) : epochs.changeEpoch(view, successor);
+            if (exitCode != ExitCode.OK) {
                 return exitCode;
-            });
+            }
+            if (remainingNames.isEmpty()) {
+                epochs.saveConfig(view.config());
+            }
+            return epochs.finishRemoval(view, successor, names, !view.listLearnerNames().containsAll(names));
         }
     }
 }

@@ -92,7 +92,7 @@ final class UpgradeCommand {
                                 .allMatch(id -> view.getAnswer(id).status().getMaxClusterVersion() == version);
                 if (isUpToDate) {
                     epochs.getWriter().println(describeNextStep(view));
-                    return ExitCode.OK;
+                    return epochs.confirmEpoch(view);
                 }
                 epochs.printError("nothing has changed. " + describeNextStep(view) + " See 'seatlog upgrade status'.");
                 return ExitCode.REFUSED;

@@ -88,6 +88,10 @@ class MembershipTest {
         Files.delete(directory.resolve("security/osaka.pem"));
         Files.delete(directory.resolve("security/osaka-key.pem"));
         requireSuccess(runCommand("member", "add", "osaka=127.0.0.1", "--replace", "tokyo", "--base-port", port));
+        CliResult corrected = runCommand("member", "add", "osaka=127.0.0.1", "--replace", "frankfurt");
+        assertThat(corrected.exitCode()).isEqualTo(ExitCode.INVALID_INPUT);
+        assertThat(corrected.errors()).contains("osaka was already added, and replaces [tokyo], not [frankfurt]");
+        assertThat(runCommand("member", "add", "osaka=127.0.0.1").errors()).contains("replaces [tokyo], not []");
         assertThat(deployment.runInit("sydney").errors()).contains("it would forget its votes");
         stopServer("tokyo");
         earlierClient = deployment.openClient(List.of("sydney", "tokyo"));
@@ -118,8 +122,12 @@ class MembershipTest {
         // A member with the first configuration file finds the epoch in its data directory.
         servers.put("frankfurt", SeatServer.start(deployment.config, "frankfurt", directory.resolve("frankfurt")));
         requireSuccess(runCommand("status", "--wait", "2m"));
+        assertThat(runCommand("member", "add", "osaka=127.0.0.1", "--replace", "tokyo").output())
+                .contains("osaka: voting in epoch 3", "Stop tokyo");
         assertThat(runCommand("member", "remove", "sydney").output())
                 .contains("Epoch 4 has started with frankfurt, osaka");
+        assertThat(runCommand("member", "remove", "sydney").output()).contains("Stop sydney").doesNotContain("Epoch");
+        assertThat(runCommand("member", "remove", "sidney").exitCode()).isEqualTo(ExitCode.INVALID_INPUT);
         stopServer("sydney");
         assertThat(runCommand("get", "1", "--timeout", "60s").output()).contains("SOLD");
         // Both of its endpoints have been removed.

@@ -1,5 +1,6 @@
 package io.seatlog.cluster;
 
+import com.google.common.collect.Maps;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.grpc.Status;
@@ -58,6 +59,13 @@ public record EpochView(Epoch epoch, ClusterConfig config, Map<Integer, Answer> 
     public List<String> listLearnerNames() {
         return epoch.getPromotion().getLearnersList().stream()
                 .map(Member::getName)
+                .toList();
+    }
+
+    /** Returns the members that the learners will replace. */
+    public List<String> listLeavingNames() {
+        return Maps.filterKeys(getReplicas(), epoch.getPromotion().getReplacedIdsList()::contains).values().stream()
+                .map(ReplicaConfig::name)
                 .toList();
     }
 
