@@ -375,11 +375,13 @@ public final class Replica implements CommandLog, AutoCloseable {
         // The log thread may be blocked in a sync.
         pendingSubmissions.abortSubmissions();
         workers.forEach(Worker::awaitStop);
-        transport.close();
-        storage.log().close();
-        marker.close();
-        disk.close();
-        termination.complete(true);
+        try (disk;
+                marker;
+                var _ = storage.log()) {
+            transport.close();
+        } finally {
+            termination.complete(true);
+        }
     }
 
     private void receiveMessage(int peer, byte[] message) {

@@ -1,9 +1,5 @@
 package io.seatlog.cli;
 
-import java.nio.file.Files;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 import io.grpc.StatusRuntimeException;
 import io.seatlog.api.members.Epoch;
 import io.seatlog.api.members.Member;
@@ -14,8 +10,12 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -143,8 +143,10 @@ final class EpochOptions {
      *
      * @param mayHaveVoted false if only learners have left, whose copies of the feed never counted
      */
-    int finishRemoval(EpochView view, Epoch successor, List<String> names, boolean mayHaveVoted) throws InterruptedException {
-        if (!mayHaveVoted || admin.waitUntilHistoryIsCopied(view, successor, timeout.multipliedBy(START_TIMEOUT_FACTOR))) {
+    int finishRemoval(EpochView view, Epoch successor, List<String> names, boolean mayHaveVoted)
+            throws InterruptedException {
+        if (!mayHaveVoted
+                || admin.waitUntilHistoryIsCopied(view, successor, timeout.multipliedBy(START_TIMEOUT_FACTOR))) {
             names.forEach(name -> getWriter().printf("Stop %s, and delete its data directory.%n", name));
             getWriter().println("Copy the cluster.toml to every machine.");
             return ExitCode.OK;

@@ -1,10 +1,8 @@
 package io.seatlog.cli;
 
-import com.google.common.collect.Sets;
-import java.util.Collections;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Sets;
 import io.seatlog.api.members.Epoch;
 import io.seatlog.cluster.EpochView;
 import io.seatlog.cluster.PortLayout;
@@ -15,7 +13,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -170,19 +170,28 @@ final class MemberCommand {
             checkArgument(
                     !areLearners || Set.copyOf(names).equals(Set.copyOf(view.listLearnerNames())),
                     "the learners of epoch %s are %s, expected %s",
-                    view.epoch().getNumber(), view.listLearnerNames(), names);
+                    view.epoch().getNumber(),
+                    view.listLearnerNames(),
+                    names);
             List<String> leavingNames = areLearners ? view.listLeavingNames() : List.of();
             List<String> removedNames = epochs.selectFormerMembers(view, replacedNames);
             checkArgument(
-                    Sets.difference(Set.copyOf(replacedNames), Set.copyOf(removedNames)).equals(Set.copyOf(leavingNames)),
+                    Sets.difference(Set.copyOf(replacedNames), Set.copyOf(removedNames))
+                            .equals(Set.copyOf(leavingNames)),
                     "%s was already added, and replaces %s, not %s. %s",
-                    String.join(" and ", names), leavingNames, replacedNames,
-                    areLearners ? "Cancel that with 'seatlog member remove " + String.join(" ", names) + "'" : "Use 'seatlog member remove'");
+                    String.join(" and ", names),
+                    leavingNames,
+                    replacedNames,
+                    areLearners
+                            ? "Cancel that with 'seatlog member remove " + String.join(" ", names) + "'"
+                            : "Use 'seatlog member remove'");
             for (ReplicaConfig replica : added) {
                 checkArgument(
                         basePort == null || hasBasePort(replica, basePort),
                         "%s was already added with the HTTP port %s, but --base-port is %s",
-                        replica.name(), replica.httpPort(), basePort);
+                        replica.name(),
+                        replica.httpPort(),
+                        basePort);
             }
             int exitCode = epochs.confirmEpoch(view);
             if (exitCode != ExitCode.OK) {
@@ -192,7 +201,10 @@ final class MemberCommand {
             if (areLearners) {
                 finishAddition(view.config(), names, leavingNames);
             } else {
-                epochs.getWriter().printf("%s: voting in epoch %d.%n", String.join(", ", names), view.epoch().getNumber());
+                epochs.getWriter()
+                        .printf(
+                                "%s: voting in epoch %d.%n",
+                                String.join(", ", names), view.epoch().getNumber());
             }
             return removedNames.isEmpty() ? ExitCode.OK : epochs.finishRemoval(view, view.epoch(), removedNames, true);
         }
@@ -203,7 +215,8 @@ final class MemberCommand {
         }
 
         /** A certificate names a member ID, which another newcomer can get until the change has started. */
-        private void finishAddition(ClusterConfig config, List<String> names, List<String> leavingNames) throws IOException {
+        private void finishAddition(ClusterConfig config, List<String> names, List<String> leavingNames)
+                throws IOException {
             PrintWriter writer = epochs.getWriter();
             for (String name : config.security().isPresent() ? names : List.<String>of()) {
                 if (Files.notExists(config.security().orElseThrow().getCertificateFile(name))) {
@@ -252,7 +265,8 @@ final class MemberCommand {
         /** An earlier call, whose outcome was unknown, may have removed some. */
         private int removeMembers(EpochView view) throws IOException, InterruptedException {
             List<String> removedNames = epochs.selectFormerMembers(view, names);
-            List<String> remainingNames = names.stream().filter(name -> !removedNames.contains(name)).toList();
+            List<String> remainingNames =
+                    names.stream().filter(name -> !removedNames.contains(name)).toList();
             Epoch successor = remainingNames.isEmpty() ? view.epoch() : view.planRemoval(remainingNames);
             int exitCode = remainingNames.isEmpty() ? epochs.confirmEpoch(view) : epochs.changeEpoch(view, successor);
             if (exitCode != ExitCode.OK) {
@@ -261,7 +275,8 @@ final class MemberCommand {
             if (remainingNames.isEmpty()) {
                 epochs.saveConfig(view.config());
             }
-            return epochs.finishRemoval(view, successor, names, !view.listLearnerNames().containsAll(names));
+            return epochs.finishRemoval(
+                    view, successor, names, !view.listLearnerNames().containsAll(names));
         }
     }
 }

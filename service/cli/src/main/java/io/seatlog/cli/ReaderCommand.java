@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,8 @@ final class ReaderCommand implements Callable<Integer> {
 
     private static final int GRPC_PORT_OFFSET = 100;
     private static final int MAX_PORT = 65_535;
+
+    private volatile @Nullable ReadReplica startedReader;
 
     @Option(names = "--config", required = true, paramLabel = "F", description = "The cluster.toml, or its directory.")
     private Path configFile;
@@ -99,8 +102,9 @@ final class ReaderCommand implements Callable<Integer> {
                 () -> ServerCommand.estimateStateBytes(
                         config.getSeatCount() + config.getCatalogSeats(), ReadReplica.countBackupBytes(dataDirectory)),
                 () -> true);
-        try (var reader = ReadReplica.start(config, options, () -> ClusterCredentials.loadCredentials(config));
-                var _ = new ShutdownHandler(reader)) {
+        try (var _ = new ShutdownHandler(this::stopReader);
+                var reader = ReadReplica.start(config, options, () -> ClusterCredentials.loadCredentials(config))) {
+            startedReader = reader;
             new PidFile(dataDirectory).write(ProcessHandle.current().pid());
             log.info(
                     "The reader {} listens on {} with HTTP port {} and gRPC port {}",
@@ -109,8 +113,17 @@ final class ReaderCommand implements Callable<Integer> {
                     reader.getHttpPort(),
                     reader.getGrpcPort());
             reader.awaitTermination();
+        } catch (ExecutionException exception) {
+            throw ProcessSupervision.convertRuntimeFailure(exception);
         }
         return ExitCode.OK;
+    }
+
+    private void stopReader() throws Exception {
+        ReadReplica reader = startedReader;
+        if (reader != null) {
+            reader.close();
+        }
     }
 
     private InetSocketAddress createAddress(String option, int port) {

@@ -71,6 +71,7 @@ public final class SeatlogCommand {
         if (isServer) {
             HangupSignal.ignoreSignal();
             AsyncErrorStream.installStream();
+            ProcessSupervision.haltOnUncaughtException();
         }
         StandardOutput output = StandardOutput.installStream();
         CommandLine commandLine = createCommandLine(arguments);

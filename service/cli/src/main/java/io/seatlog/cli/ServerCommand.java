@@ -104,17 +104,26 @@ final class ServerCommand implements Callable<Integer> {
                 startedServer = server;
                 pidFile.write(pid);
                 confirmation.recordStart(replica.dataDirectory);
-                server.awaitTermination();
+                awaitTermination(server);
                 return;
             } catch (ExecutionException exception) {
                 if (!(exception.getCause() instanceof EarlierClusterException earlier)) {
-                    throw exception;
+                    throw ProcessSupervision.convertRuntimeFailure(exception);
                 }
                 LoggerFactory.getLogger(ServerCommand.class).info("Starting again, since {}", earlier.getMessage());
                 assumedVersion = earlier.getFirstClusterVersion();
                 // Otherwise the heap would hold two inventories.
                 startedServer = null;
             }
+        }
+    }
+
+    private static void awaitTermination(SeatServer server) throws InterruptedException, ExecutionException {
+        ProcessSupervision.setStopping(false);
+        try {
+            server.awaitTermination();
+        } finally {
+            ProcessSupervision.setStopping(true);
         }
     }
 

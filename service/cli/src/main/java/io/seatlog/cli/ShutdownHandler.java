@@ -11,6 +11,7 @@ final class ShutdownHandler implements AutoCloseable {
 
     /** Halting replaces the JVM's exit code for a signal, 128 + its number, which supervisors count as a failure. */
     private static void closeAndHalt(AutoCloseable resource) {
+        ProcessSupervision.setStopping(true);
         int exitCode = ExitCode.OK;
         try {
             resource.close();

@@ -122,11 +122,14 @@ class MembershipTest {
         // A member with the first configuration file finds the epoch in its data directory.
         servers.put("frankfurt", SeatServer.start(deployment.config, "frankfurt", directory.resolve("frankfurt")));
         requireSuccess(runCommand("status", "--wait", "2m"));
-        assertThat(runCommand("member", "add", "osaka=127.0.0.1", "--replace", "tokyo").output())
+        assertThat(runCommand("member", "add", "osaka=127.0.0.1", "--replace", "tokyo")
+                        .output())
                 .contains("osaka: voting in epoch 3", "Stop tokyo");
         assertThat(runCommand("member", "remove", "sydney").output())
                 .contains("Epoch 4 has started with frankfurt, osaka");
-        assertThat(runCommand("member", "remove", "sydney").output()).contains("Stop sydney").doesNotContain("Epoch");
+        assertThat(runCommand("member", "remove", "sydney").output())
+                .contains("Stop sydney")
+                .doesNotContain("Epoch");
         assertThat(runCommand("member", "remove", "sidney").exitCode()).isEqualTo(ExitCode.INVALID_INPUT);
         stopServer("sydney");
         assertThat(runCommand("get", "1", "--timeout", "60s").output()).contains("SOLD");

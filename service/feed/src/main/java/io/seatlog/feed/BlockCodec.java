@@ -1,6 +1,5 @@
 package io.seatlog.feed;
 
-import io.airlift.compress.v3.zstd.ZstdDecompressor;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import java.nio.ByteBuffer;
@@ -76,7 +75,7 @@ public final class BlockCodec {
                 columns[column] = content.readBytes(length);
             } else {
                 columns[column] = new byte[length];
-                ZstdDecompressor.create()
+                Zstd.createDecompressor()
                         .decompress(content.readBytes(storedLength), 0, storedLength, columns[column], 0, length);
             }
         }

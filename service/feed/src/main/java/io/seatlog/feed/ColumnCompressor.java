@@ -6,12 +6,11 @@ import java.util.List;
 
 /** Compresses the columns of blocks in buffers that it reuses. Not thread-safe. */
 final class ColumnCompressor {
-    private static final int COMPRESSION_LEVEL = 1;
     private static final int MIN_COMPRESSED_BYTES = 64;
     /** Changes with shorter payloads stay far below 40 bytes without their compression. */
     private static final int MIN_COMPRESSED_BYTES_PER_PAYLOAD = 12;
 
-    private final ZstdCompressor compressor = ZstdCompressor.create(COMPRESSION_LEVEL);
+    private final ZstdCompressor compressor = Zstd.createCompressor();
     private final ByteWriter source = new ByteWriter(1024);
     private byte[] target = {};
 

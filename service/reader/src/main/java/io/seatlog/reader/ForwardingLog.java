@@ -14,6 +14,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.ResultsBuilder;
+import io.seatlog.server.SupervisedScheduler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,8 +63,7 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
 
     private final CredentialSource credentialSource;
     private final ReaderClock clock;
-    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().daemon().name("forwarder").factory());
+    private final ScheduledThreadPoolExecutor executor = new SupervisedScheduler("forwarder");
     private final Map<Integer, Submission> submissionsById = new ConcurrentHashMap<>();
     private final AtomicInteger lastSubmissionId = new AtomicInteger();
     private final AtomicLong pendingBytes = new AtomicLong();

@@ -39,7 +39,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -61,8 +60,7 @@ final class ReadSide implements AutoCloseable {
     private final SalesMetrics salesMetrics;
     private final Overview overview;
     private final BusyEvents busyEvents = new BusyEvents();
-    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("overview-sampler").factory());
+    private final ScheduledExecutorService sampler = new SupervisedScheduler("overview-sampler");
     /** The ports open before {@link #startSampling}, and until then the replica may be in any state. */
     private volatile Supplier<@Nullable LogStatus> getStatus = () -> null;
 

@@ -1,8 +1,8 @@
 package io.seatlog.cluster;
 
-import com.google.common.collect.Maps;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import io.grpc.Status;
 import io.seatlog.api.members.Epoch;
 import io.seatlog.api.members.EpochStatus;

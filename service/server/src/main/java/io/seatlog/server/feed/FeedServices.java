@@ -4,6 +4,7 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.feed.FeedOptions;
+import io.seatlog.server.SupervisedScheduler;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
 import io.seatlog.server.grpc.GrpcService;
@@ -36,10 +37,8 @@ public final class FeedServices implements AutoCloseable {
     private final ChangeFeed feed;
     private final FeedQueries queries;
     private final OwnershipService ownershipService;
-    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
-            THREAD_COUNT,
-            Thread.ofPlatform().daemon().name("feed-reader-", 0).factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+    private final ScheduledThreadPoolExecutor executor = new SupervisedScheduler(
+            THREAD_COUNT, Thread.ofPlatform().daemon().name("feed-reader-", 0).factory());
     /** Apart from {@link #executor}, so that no read replica's block waits behind the pages of a consumer. */
     private final ThreadPoolExecutor pageEncoders = new ThreadPoolExecutor(
             PAGE_THREAD_COUNT,
@@ -57,6 +56,7 @@ public final class FeedServices implements AutoCloseable {
     public FeedServices(ClusterConfig config, ChangeFeed feed, FeedHost host, IntSupplier getSeatCount) {
         clusterId = config.clusterId();
         this.feed = feed;
+        executor.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
         queries = new FeedQueries(feed, new CursorCodec(clusterId), host);
         ownershipService = new OwnershipService(queries, runner, getSeatCount);
         feed.setHeadListener(this::wakeStreams);
