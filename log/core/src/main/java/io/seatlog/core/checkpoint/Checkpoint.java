@@ -93,7 +93,7 @@ public record Checkpoint(
     /** Returns the chunk of each part of {@link #loadSnapshot}. Only the first part can differ from its chunk. */
     public List<Chunk> listSnapshotChunks() {
         List<Chunk> chunks = new ArrayList<>(parts);
-        chunks.addAll(1, records.listChunks());
+        chunks.addAll(1, records.listChunksForRestore());
         return chunks;
     }
 
@@ -106,7 +106,8 @@ public record Checkpoint(
         return header.withParts(
                 records.partitionCount() == 0
                         ? applierParts
-                        : CommandApplier.joinParts(applierParts, new ChunkContents(records.listChunks(), reader)));
+                        : CommandApplier.joinParts(
+                                applierParts, new ChunkContents(records.listChunksForRestore(), reader)));
     }
 
     public byte[] encodeManifest() {

@@ -9,6 +9,8 @@ import io.seatlog.core.execution.CapturePlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The records of an incremental state machine: images that cover all partitions, and the deltas since the oldest image.
@@ -73,7 +75,22 @@ public record RecordLog(int partitionCount, List<Image> images, List<Delta> delt
         return index;
     }
 
-    /** Returns the chunks in an order in which they can be restored, and in which the first to arrive stay useful longest. */
+    /**
+     * Returns the chunks in the order of their time: each image precedes the deltas with later changes. A restore then passes through
+     * the earlier states, which fitted the heap. With all images first, it would hold old and new records together.
+     */
+    public List<Chunk> listChunksForRestore() {
+        Map<Integer, List<Image>> imagesByDelta = images.stream()
+                .collect(Collectors.groupingBy(image -> Math.max(0, findLastDeltaFrom(deltas, image.watermark))));
+        List<Chunk> chunks = new ArrayList<>();
+        for (int index = 0; index < Math.max(1, deltas.size()); index++) {
+            imagesByDelta.getOrDefault(index, List.of()).forEach(image -> chunks.addAll(image.chunks));
+            chunks.addAll(deltas.isEmpty() ? List.of() : deltas.get(index).chunks);
+        }
+        return chunks;
+    }
+
+    /** Returns the chunks in an order in which the first to arrive stay useful longest. */
     public List<Chunk> listChunks() {
         List<Chunk> chunks = new ArrayList<>();
         images.reversed().forEach(image -> chunks.addAll(image.chunks));

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.seatlog.applier.TableBuilder;
 import io.seatlog.command.Batch;
+import io.seatlog.command.chunk.Chunk;
 import io.seatlog.command.chunk.ChunkContents;
 import io.seatlog.command.chunk.ChunkReader;
 import io.seatlog.core.execution.ResultRecorder;
@@ -16,9 +17,11 @@ import io.seatlog.core.model.Proposal;
 import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
@@ -37,6 +40,12 @@ public final class TableRestorer {
     private final List<byte[]> storedParts;
     private final List<byte[]> restoredParts = new ArrayList<>();
     private final Map<Key, List<RecordedBatch>> pendingBatches = new HashMap<>();
+    private final ChunkReader reader;
+
+    /** By their oldest instance. All of them together can be larger than the table, so each is read when the log reaches it. */
+    private final Queue<ResultLog.Segment> unreadSegments =
+            new PriorityQueue<>(Comparator.comparingLong(ResultLog.Segment::oldestTimestamp));
+
     private final Queue<CompletableFuture<List<byte[]>>> tasks = new ArrayDeque<>();
     private List<Match> matches = new ArrayList<>();
     private long matchedBytes;
@@ -48,10 +57,8 @@ public final class TableRestorer {
         storedParts = snapshot.applierParts();
         saved = new CheckpointEvent.Saved(
                 checkpoint, checkpoint.isSelfContained() ? snapshot : snapshot.withParts(new CompletedParts()));
-        List.copyOf(new ChunkContents(checkpoint.results().listChunks(), reader)).parallelStream()
-                .map(ResultRecorder::readBatches)
-                .toList()
-                .forEach(batches -> batches.forEach(this::addBatch));
+        this.reader = reader;
+        unreadSegments.addAll(checkpoint.results().segments());
     }
 
     /** The parts of its snapshot can be read after {@link #finishTable}. */
@@ -68,13 +75,29 @@ public final class TableRestorer {
     public void addProposals(Envelope record) {
         for (Message message : record.messages()) {
             if (message instanceof Message.Payload(Proposal proposal)) {
+                readSegmentsThrough(proposal.id().timestamp());
                 List<RecordedBatch> results =
                         pendingBatches.remove(new Key(record.epoch().number(), proposal.id()));
                 if (results != null) {
-                    matches.add(new Match(proposal.batch(), results));
-                    matchedBytes += proposal.batch().getByteCount();
+                    addMatch(new Match(proposal.batch(), results));
                 }
             }
+        }
+    }
+
+    private void readSegmentsThrough(long timestamp) {
+        while (!unreadSegments.isEmpty() && unreadSegments.element().oldestTimestamp() <= timestamp) {
+            List<Chunk> chunks = List.of(unreadSegments.remove().chunk());
+            ResultRecorder.readBatches(new ChunkContents(chunks, reader).getFirst())
+                    .forEach(this::addBatch);
+        }
+    }
+
+    private void addMatch(Match match) {
+        matches.add(match);
+        matchedBytes += match.commands.getByteCount();
+        for (RecordedBatch results : match.results) {
+            matchedBytes += results.end() - results.start();
         }
         if (matchedBytes >= TASK_BYTES) {
             awaitTasks(MAX_RUNNING_TASK_COUNT - 1);
@@ -93,7 +116,7 @@ public final class TableRestorer {
             restoredParts.addAll(buildChunks(new TableBuilder(storedParts), matches));
             matches.clear();
         }
-        isComplete = pendingBatches.isEmpty();
+        isComplete = pendingBatches.isEmpty() && unreadSegments.isEmpty();
         return isComplete;
     }
 

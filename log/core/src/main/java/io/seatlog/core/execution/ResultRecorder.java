@@ -98,10 +98,10 @@ public final class ResultRecorder {
     }
 
     /** @throws io.seatlog.command.CorruptedStateException if the block is damaged */
-    public static List<RecordedBatch> readBatches(byte[] content) {
+    public static List<RecordedBatch> readBatches(byte[] block) {
         List<RecordedBatch> batches = new ArrayList<>();
-        byte[] block = CheckValues.removeCheck(content, DESCRIPTION);
-        var input = ByteReader.wrap(block);
+        verifyBlock(block);
+        var input = new ByteReader().reset(block, 0, block.length - Integer.BYTES);
         while (input.getRemaining() > 0) {
             long epochNumber = input.readVarint();
             var id = new InstanceId((int) input.readVarint(), input.readVarint());

@@ -7,13 +7,18 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.checkpoint.Checkpoint;
+import io.seatlog.core.checkpoint.CheckpointStore;
 import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.checkpoint.ResultLog.Segment;
+import io.seatlog.core.checkpoint.TableRestorer;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.model.StageDelay;
+import io.seatlog.core.testing.MemoryChunkStore;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -81,6 +86,23 @@ class ResultLogTest extends Scenario {
         runFor(5 * SECOND);
 
         assertThat(cluster.replicas).map(ScriptedReplica::getState).containsOnly(LogStatus.State.CATCHING_UP);
+    }
+
+    /** Large results take as much memory there as in the table, and the heap cannot hold both. */
+    @Test
+    void restoreReadsResultsOnlyWhenTheLogReachesThem() {
+        runLoad(RETRY_WINDOW);
+        MemoryChunkStore chunks = getReplica(R1).chunks.copyCommitted();
+        TableRestorer table =
+                Objects.requireNonNull(new CheckpointStore(chunks, chunks.getRoots(), R1).openSavedCheckpoint());
+        List<Segment> segments = table.getSaved().checkpoint().results().segments();
+        var log = getReplica(R1).log;
+        log.subList(0, log.size() / 2).forEach(record -> table.addProposals(record.envelope()));
+
+        assertThat(chunks.wasRead(segments.getFirst().chunk())).isTrue();
+        assertThat(chunks.wasRead(segments.getLast().chunk())).isFalse();
+        log.subList(log.size() / 2, log.size()).forEach(record -> table.addProposals(record.envelope()));
+        assertThat(table.finishTable()).isTrue();
     }
 
     @Test

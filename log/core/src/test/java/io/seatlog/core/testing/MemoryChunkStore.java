@@ -18,6 +18,7 @@ public final class MemoryChunkStore implements ChunkStore {
     private final Set<Chunk> damagedChunks = new HashSet<>();
     private Roots roots = new Roots(null, List.of());
     private long writtenBytes;
+    private final Set<Chunk> readChunks = new HashSet<>();
 
     public Roots getRoots() {
         return roots;
@@ -25,6 +26,10 @@ public final class MemoryChunkStore implements ChunkStore {
 
     public long getWrittenBytes() {
         return writtenBytes;
+    }
+
+    public boolean wasRead(Chunk chunk) {
+        return readChunks.contains(chunk);
     }
 
     public long countStoredBytes() {
@@ -52,6 +57,7 @@ public final class MemoryChunkStore implements ChunkStore {
 
     @Override
     public @Nullable List<byte[]> readChunks(List<Chunk> chunks) {
+        readChunks.addAll(chunks);
         chunks.stream().filter(damagedChunks::remove).forEach(contents::remove);
         return chunks.stream().allMatch(this::hasChunk)
                 ? chunks.stream().map(contents::get).toList()
