@@ -27,8 +27,8 @@ final class CartCells {
     private static final int EXTENSION_ITEMS = CellPool.CELL_WORDS - 1;
     private static final CartState[] STATES = CartState.values();
 
-    private final CellPool cells;
-    private final CellPool extensions;
+    final CellPool cells;
+    final CellPool extensions;
 
     /** The free slots of one thread. */
     record FreeSlots(LongStack cells, LongStack extensions) {
@@ -54,10 +54,6 @@ final class CartCells {
 
     int getLastSlot() {
         return cells.getLastSlot();
-    }
-
-    long getAllocatedBytes() {
-        return CellPool.CELL_BYTES * ((long) cells.getLastSlot() + extensions.getLastSlot());
     }
 
     static int countExtensions(int itemCount) {
@@ -96,6 +92,9 @@ final class CartCells {
 
     /** Returns false if the slot is free. */
     boolean loadCart(int slot, Cart cart) {
+        if (!cells.hasPage(slot)) {
+            return false;
+        }
         long[] page = cells.verifyCell(slot);
         int offset = cells.getOffset(slot);
         long status = page[offset + STATUS];
@@ -122,6 +121,15 @@ final class CartCells {
             System.arraycopy(extensions.verifyCell(slot), extensions.getOffset(slot), cart.items, index, count);
             slot = extensions.getLink(slot, 0);
         }
+    }
+
+    /** Requires that the slot was just verified. */
+    boolean hasEvacuatedExtension(int cartSlot) {
+        int slot = (int) cells.peekWord(cartSlot, VERSION);
+        while (slot != 0 && !extensions.isEvacuated(slot)) {
+            slot = extensions.getLink(slot, 0);
+        }
+        return slot != 0;
     }
 
     private static int getItemCount(long status) {

@@ -10,6 +10,9 @@ import java.util.function.IntConsumer;
  * lookup of a new ID nor a rehash reads a cart. The first word of a segment is its size.
  */
 final class CartIndex {
+    /** What one more entry takes while the segments double. */
+    static final int MAX_BYTES_PER_ENTRY = 32;
+
     private static final int SLOT_BITS = 31;
     private static final int MIN_CAPACITY = 4;
 
@@ -115,7 +118,7 @@ final class CartIndex {
         int segmentIndex = getSegmentIndex(hash);
         long[] segment = segments[segmentIndex];
         if (Segments.isFull(Parity.getLong(segment, 0), segment.length - 1, segmentIndex)) {
-            segment = growSegment(segmentIndex);
+            segment = resizeSegment(segmentIndex, Math.max(MIN_CAPACITY, 2 * (segment.length - 1)));
         }
         Parity.addLong(segment, 0, 1);
         Parity.setLong(segment, 1 + findPosition(segment, hash, 0), createEntry(hash, slot));
@@ -135,9 +138,9 @@ final class CartIndex {
         }
     }
 
-    private long[] growSegment(int segmentIndex) {
+    private long[] resizeSegment(int segmentIndex, int capacity) {
         long[] oldSegment = segments[segmentIndex];
-        long[] segment = new long[Math.max(1 + MIN_CAPACITY, 2 * oldSegment.length - 1)];
+        long[] segment = new long[1 + capacity];
         segment[0] = oldSegment[0];
         for (int index = 1; index < oldSegment.length; index++) {
             if (oldSegment[index] != 0) {
@@ -161,6 +164,9 @@ final class CartIndex {
         }
         segment[1 + gap] = 0;
         Parity.addLong(segment, 0, -1);
+        if (Segments.isSparse(Parity.getLong(segment, 0), mask + 1)) {
+            resizeSegment(getSegmentIndex(hash), (mask + 1) / 2);
+        }
     }
 
     /** Visits the slots whose hash is {@code partition} modulo {@code partitionCount}, a power of two. */

@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** All carts, with their indexes by ID and by owner. Slots differ between replicas, so none may reach a result. */
 final class CartStore {
+    /** The collector's share of the heap covers this fraction of free cells. It also amortizes a compaction's sweep. */
+    private static final int FREE_CELL_DIVISOR = 32;
+
+    private static final long MIN_FREE_PAGE_COUNT = 2;
+
     final CartCells cells;
     final CartIndex cartsById;
 
@@ -42,24 +47,32 @@ final class CartStore {
     }
 
     int getCartCount() {
-        return cells.getLastSlot() - freeSlots.cells().getSize();
+        return cells.cells.getAllocatedCount() - cells.cells.countFreeCells(freeSlots.cells());
     }
 
+    /** Omits the free cells that are too few for the {@link CartCompactor}. */
     long getAllocatedBytes() {
-        return cells.getAllocatedBytes()
+        int cartCount = getCartCount();
+        long excessCellCount = countExcessCells(cells.cells, freeSlots.cells())
+                + countExcessCells(cells.extensions, freeSlots.extensions());
+        // A free cell also has a word in its stack.
+        return CellPool.CELL_BYTES * countUsedCells()
+                + (CellPool.CELL_BYTES + Long.BYTES) * excessCellCount
                 + cartsById.getAllocatedBytes()
-                + heldByOwner.getAllocatedBytes()
-                + soldByOwner.getAllocatedBytes()
-                + freeSlots.cells().getAllocatedBytes()
-                + freeSlots.extensions().getAllocatedBytes();
+                + heldByOwner.countBytes(cartCount)
+                + soldByOwner.countBytes(cartCount);
     }
 
-    /** Returns the part of {@link #getAllocatedBytes} that new carts reuse. */
-    long getFreeBytes() {
-        // A free cell also has a word in its stack, and a cart's cell has left one in the index.
-        return (CellPool.CELL_BYTES + 2L * Long.BYTES) * freeSlots.cells().getSize()
-                + (CellPool.CELL_BYTES + (long) Long.BYTES)
-                        * freeSlots.extensions().getSize();
+    private long countUsedCells() {
+        return (long) getCartCount()
+                + cells.extensions.getAllocatedCount()
+                - cells.extensions.countFreeCells(freeSlots.extensions());
+    }
+
+    /** Returns the free cells of {@code pool} beyond those that it may keep for new carts. */
+    long countExcessCells(CellPool pool, LongStack poolSlots) {
+        long keptCount = countUsedCells() / FREE_CELL_DIVISOR + MIN_FREE_PAGE_COUNT * pool.getPageSize();
+        return Math.max(0, pool.countFreeCells(poolSlots) - keptCount);
     }
 
     /** Returns false if the slot is free. */

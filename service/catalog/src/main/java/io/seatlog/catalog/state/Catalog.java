@@ -3,6 +3,7 @@ package io.seatlog.catalog.state;
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogView;
 import io.seatlog.catalog.ResultCodec;
@@ -37,10 +38,11 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     private final List<Lane> lanes;
     private final ChangeSequence changes;
     private final Cleaner cleaner;
+    private final CartCompactor compactor;
     private final CatalogReader reader;
     private Consumer<? super CorruptedStateException> corruptionHandler = _ -> {};
     private boolean isRestoring;
-    private volatile long usedExcessBytes;
+    private volatile CatalogSize size;
 
     /** Sizes for metrics. Carts include the released and expired ones that are still retained. */
     public record Totals(long capacitySeats, long reservedSeats, int eventCount, int cartCount) {}
@@ -53,7 +55,9 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
                 .toList();
         changes = tables.events.changes;
         cleaner = new Cleaner(tables, lanes);
+        compactor = new CartCompactor(tables, lanes.getFirst().writer);
         reader = new CatalogReader(tables);
+        size = CatalogSize.measureTables(tables, lanes);
     }
 
     private void scheduleCountRemoval() {
@@ -162,7 +166,12 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
             lanes.get(index).writer.publishChanges();
         }
         cleaner.remover.publishChanges();
+        endStep();
+    }
+
+    private void endStep() {
         changes.endStep();
+        size = CatalogSize.measureTables(tables, lanes);
     }
 
     /** Like {@link #prepareReplay} with one change, which it applies at once. */
@@ -199,10 +208,10 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     @Override
     public synchronized void onWatermarkAdvanced(long watermarkMicros) {
 
-        cleaner.removeRecords(watermarkMicros / 1000);
-        changes.endStep();
-
-        usedExcessBytes = Math.max(0, getExcessBytes() - tables.carts.store.getFreeBytes());
+        boolean exceedsReserve = size.getTotalBytes() > getMaxStateBytes().orElseThrow();
+        cleaner.removeRecords(watermarkMicros / 1000, exceedsReserve);
+        compactor.runStep(watermarkMicros / 1000, exceedsReserve);
+        endStep();
     }
 
     @Override
@@ -220,14 +229,19 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     public void finishRestore() {
         tables.updateShardMask();
         tables.carts.finishRestore();
+        // The old deltas' memory is freed before the channels and indexes take theirs.
+        compactor.compactRestoredCarts();
         tables.carts.store.cells.releaseUnusedPages();
+        tables.counts.finishRestore();
         tables.events.finishRestore();
         tables.reservations.restoreReservations(tables.events);
         cleaner.restartCleanup();
         tables.clearOwners();
+        lanes.forEach(lane -> lane.occupancy.resetHoldCounts());
         IndexRebuilder.rebuildIndexes(tables, lanes.getFirst());
         synchronized (this) {
             isRestoring = false;
+            size = CatalogSize.measureTables(tables, lanes);
             changes.finishRestore();
         }
     }
@@ -267,17 +281,27 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     @Override
     public long getExcessBytes() {
-        return Math.max(0, tables.getAllocatedBytes() - getMaxStateBytes().orElseThrow());
+        return Math.max(0, size.getAllocatedBytes() - getMaxStateBytes().orElseThrow());
     }
 
-    /** Returns the heap that the tables take. For the executing thread. */
+    /** Returns the heap that the tables take. */
     public long getAllocatedBytes() {
-        return tables.getAllocatedBytes();
+        return size.getAllocatedBytes();
     }
 
-    /** Like {@link #getExcessBytes} at the last watermark, without the memory that new carts can reuse. Does not block. */
+    /** Like {@link #getExcessBytes}, with what the held carts can still allocate. */
     public long getUsedExcessBytes() {
-        return usedExcessBytes;
+        return Math.max(0, size.getTotalBytes() - getMaxStateBytes().orElseThrow());
+    }
+
+    /** Includes every command whose result is known. Any thread may call this, and it does not block. */
+    public CatalogSize getSize() {
+        return size;
+    }
+
+    /** Returns the most that {@code command} can add to {@link #getSize}. Any thread may call this, and it does not block. */
+    public long computeMaxGrowthBytes(CatalogOperation operation, Command command) {
+        return GrowthBounds.computeMaxBytes(tables.events, operation, command);
     }
 
     public synchronized Totals getTotals() {

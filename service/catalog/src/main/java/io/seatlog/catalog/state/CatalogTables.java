@@ -83,13 +83,6 @@ final class CatalogTables {
         return List.of(carts, events, groups, counts);
     }
 
-    long getAllocatedBytes() {
-        return carts.getAllocatedBytes()
-                + events.getAllocatedBytes()
-                + counts.getAllocatedBytes()
-                + chargeIndexBytes.sum();
-    }
-
     /** No lane uses the marks, so this may run beside them. */
     void markPendingSlots() {
         carts.marks.markPendingSlots();

@@ -3,12 +3,16 @@ package io.seatlog.catalog.state;
 import io.seatlog.command.CorruptedStateException;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Cells of one cache line, numbered from 1. The leading words of a cell are covered by a check value, which is the low half of
  * the next word. The remaining halves are links, each with a parity bit, so that neighbours can change them.
  *
  * <p>The caller keeps the free slots. Threads with separate stacks of them may allocate and write cells concurrently.
+ *
+ * <p>An evacuation returns pages to the heap: their slots are no longer handed out, and the caller moves their cells.
  */
 final class CellPool {
     static final int CELL_WORDS = Prefetching.LINE_WORDS;
@@ -27,6 +31,20 @@ final class CellPool {
     private long[][] pages = new long[1][];
     private int claimedCount;
 
+    /** The pages below {@link #claimedCount} that an evacuation has dropped. They are claimed again first. */
+    private final BitSet releasedPages = new BitSet();
+
+    private int releasedSlotCount;
+
+    // The slots of the evacuation in progress.
+    private int firstEvacuatedSlot = Integer.MAX_VALUE;
+    private int endEvacuatedSlot;
+
+    /** The slots that were free when the evacuation began, until each is known to be outside it. */
+    private LongStack unsortedSlots = new LongStack();
+
+    private final AtomicInteger evacuatedCount = new AtomicInteger();
+
     /** @param checkedWordCount 6 or 7 */
     CellPool(int checkedWordCount, int pageShift) {
         this.checkedWordCount = checkedWordCount;
@@ -36,6 +54,25 @@ final class CellPool {
     /** Every slot up to this one is used or free. */
     int getLastSlot() {
         return Math.max(0, claimedCount - 1);
+    }
+
+    /** Returns the number of slots that take memory. */
+    int getAllocatedCount() {
+        return getLastSlot() - releasedSlotCount;
+    }
+
+    /** @param freeSlots all free slots that the caller has */
+    int countFreeCells(LongStack freeSlots) {
+        return freeSlots.getSize() + unsortedSlots.getSize() + evacuatedCount.get();
+    }
+
+    int getPageSize() {
+        return 1 << pageShift;
+    }
+
+    /** A slot without a page is free, and has no cell to read. */
+    boolean hasPage(int slot) {
+        return getPage(slot) != null;
     }
 
     long[] getPage(int slot) {
@@ -76,11 +113,16 @@ final class CellPool {
 
     /** Allocates a whole page outside the monitor, since that can take a millisecond. */
     private void addFreeCells(LongStack freeSlots) {
-        int firstSlot = claimSlots();
+        int firstSlot = claimReleasedPage();
+        int slotCount = getPageSize();
+        if (firstSlot == 0) {
+            firstSlot = claimSlots();
+            slotCount = computeClaimSize(firstSlot);
+        }
         if (getPage(firstSlot) == null) {
             setPage(firstSlot >>> pageShift, createPage());
         }
-        for (int slot = firstSlot + computeClaimSize(firstSlot) - 1; slot >= Math.max(1, firstSlot); slot--) {
+        for (int slot = firstSlot + slotCount - 1; slot >= Math.max(1, firstSlot); slot--) {
             freeCell(slot, freeSlots);
         }
     }
@@ -92,6 +134,17 @@ final class CellPool {
 
     private long[] createPage() {
         return new long[PADDING_WORDS + (CELL_WORDS << pageShift)];
+    }
+
+    /** Returns its first slot, or 0. */
+    private synchronized int claimReleasedPage() {
+        int pageIndex = releasedPages.nextSetBit(0);
+        if (pageIndex < 0 || isEvacuated(pageIndex << pageShift)) {
+            return 0;
+        }
+        releasedPages.clear(pageIndex);
+        releasedSlotCount -= getPageSize();
+        return pageIndex << pageShift;
     }
 
     /** Returns the first of the claimed slots. Their page exists, unless they are the whole page. */
@@ -122,7 +175,78 @@ final class CellPool {
             page[offset + word] = 0;
         }
         sealCell(slot);
-        freeSlots.pushValue(slot);
+        addFreeSlot(slot, freeSlots);
+    }
+
+    private void addFreeSlot(int slot, LongStack freeSlots) {
+        if (isEvacuated(slot)) {
+            evacuatedCount.incrementAndGet();
+        } else {
+            freeSlots.pushValue(slot);
+        }
+    }
+
+    boolean isEvacuated(int slot) {
+        return slot >= firstEvacuatedSlot && slot < endEvacuatedSlot;
+    }
+
+    boolean isEvacuating() {
+        return endEvacuatedSlot > 0;
+    }
+
+    int getFirstEvacuatedSlot() {
+        return firstEvacuatedSlot;
+    }
+
+    /**
+     * Selects as many of the last pages as the other pages' free cells can replace, if any.
+     *
+     * @param freeSlots all free slots; {@link #sortFreeSlots} returns those that remain
+     */
+    void startEvacuation(LongStack freeSlots) {
+        int endPage = claimedCount >>> pageShift;
+        int firstPage = endPage;
+        for (int pageCount = freeSlots.getSize() >>> pageShift; pageCount > 0 && firstPage > 1; ) {
+            pageCount -= releasedPages.get(--firstPage) ? 0 : 1;
+        }
+        if (firstPage < endPage) {
+            firstEvacuatedSlot = firstPage << pageShift;
+            endEvacuatedSlot = endPage << pageShift;
+            unsortedSlots = freeSlots.takeValues();
+        }
+    }
+
+    /** Handles up to {@code maxCount} slots, and returns whether none remains. */
+    boolean sortFreeSlots(LongStack freeSlots, long maxCount) {
+        for (; maxCount > 0 && !unsortedSlots.isEmpty(); maxCount--) {
+            addFreeSlot((int) unsortedSlots.popValue(), freeSlots);
+        }
+        return unsortedSlots.isEmpty();
+    }
+
+    /** Requires that all evacuated cells are free. */
+    void finishEvacuation() {
+        if (!isEvacuating()) {
+            return;
+        }
+        int firstPage = firstEvacuatedSlot >>> pageShift;
+        int endPage = endEvacuatedSlot >>> pageShift;
+        int slotCount =
+                (endPage - firstPage - releasedPages.get(firstPage, endPage).cardinality()) << pageShift;
+        if (slotCount != evacuatedCount.get()) {
+            throw new IllegalStateException(evacuatedCount + " evacuated cells are free; expected " + slotCount);
+        }
+        Arrays.fill(pages, firstPage, endPage, null);
+        releasedPages.set(firstPage, endPage);
+        releasedSlotCount += slotCount;
+        resetEvacuation();
+    }
+
+    private void resetEvacuation() {
+        firstEvacuatedSlot = Integer.MAX_VALUE;
+        endEvacuatedSlot = 0;
+        unsortedSlots.clearValues();
+        evacuatedCount.set(0);
     }
 
     void sealCell(int slot) {
@@ -172,6 +296,9 @@ final class CellPool {
     /** Invalidates all slots, also the free ones, and keeps the pages for the next cells. */
     void clearCells() {
         claimedCount = 0;
+        releasedPages.clear();
+        releasedSlotCount = 0;
+        resetEvacuation();
     }
 
     /** Drops the pages that {@link #clearCells} has kept, and that no cell has used since. */

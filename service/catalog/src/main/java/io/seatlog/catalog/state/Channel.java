@@ -33,7 +33,7 @@ final class Channel {
         return (int) (Parity.getLong(quotas, section) - Parity.getLong(takenCounts, section));
     }
 
-    long countBytes() {
-        return OBJECT_BYTES + Long.BYTES * (blockedSeats.length + 2L * quotas.length);
+    static long countBytes(EventLayout layout) {
+        return OBJECT_BYTES + SeatBitmap.countBytes(layout.getCapacity()) + 2L * Long.BYTES * layout.getSectionCount();
     }
 }

@@ -14,6 +14,11 @@ final class Cleaner {
     /** The sweep finds the carts of archived and idle events, and verifies all check values on its way. */
     private static final long MAX_SWEEP_MS = 3_600_000;
 
+    /** While the catalog exceeds its reserve, others wait for that memory. The limit per millisecond takes under 1% of the time. */
+    private static final long URGENT_SWEEP_MS = 10_000;
+
+    private static final long MAX_SWEPT_SLOTS_PER_MILLI = 200;
+
     private static final long COUNT_PARTITION_INTERVAL_MS = 100;
 
     /** While windows have lanes this often, due carts wait for the next one, up to {@link #MAX_WAITING_CARTS}. */
@@ -68,7 +73,7 @@ final class Cleaner {
         remover.removeCarts(window.countCommands(), lastWatermarkMs, window::usesCartShard);
     }
 
-    void removeRecords(long watermarkMs) {
+    void removeRecords(long watermarkMs, boolean exceedsReserve) {
         long elapsedMs = Math.clamp(watermarkMs - lastWatermarkMs, 0, MAX_SWEEP_MS);
         nextWindowDeadlineMs = hasRunBesideWindow ? watermarkMs + MAX_WINDOW_INTERVAL_MS : nextWindowDeadlineMs;
         hasRunBesideWindow = false;
@@ -84,7 +89,10 @@ final class Cleaner {
         removeEntries(remover.dueEntries, mayWait ? MAX_WAITING_CARTS : 0, watermarkMs);
         removeEntries(remover.deferredEntries, 0, watermarkMs);
         int slotCount = tables.carts.store.getLastSlot();
-        long sweptCount = Math.min(Math.min(slotCount, MAX_STEP_CARTS), elapsedMs * (1 + slotCount / MAX_SWEEP_MS));
+        long slotsPerMilli = Math.max(
+                slotCount / MAX_SWEEP_MS,
+                exceedsReserve ? Math.min(MAX_SWEPT_SLOTS_PER_MILLI, slotCount / URGENT_SWEEP_MS) : 0);
+        long sweptCount = Math.min(Math.min(slotCount, MAX_STEP_CARTS), elapsedMs * (1 + slotsPerMilli));
         for (; sweptCount > 0; sweptCount--) {
             sweptSlot = sweptSlot % slotCount + 1;
             removeIfInvisible(sweptSlot, watermarkMs);

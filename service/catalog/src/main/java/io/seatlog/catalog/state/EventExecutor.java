@@ -132,7 +132,7 @@ final class EventExecutor {
         tables.reservations.addReservedSeats(-Reservations.computeReservation(event));
         event.setState(EventState.ARCHIVED, 0);
         tables.events.setLayout(event, null);
-        tables.events.setHolds(event, HoldTable.EMPTY);
+        occupancy.dropHolds(event);
         if (event.getGroupSlot() != 0) {
             tables.groups.addUnarchivedEvents(event.getGroupSlot(), -1);
             onGroupRetired.run();

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ final class EventSeats {
     private static final int SOLD_SHIFT = 24;
     private static final int SEATS_PER_LINE = Prefetching.LINE_WORDS / 2 * Long.SIZE;
     private static final int OBJECT_BYTES = 200;
+    private static final int TREE_OBJECT_BYTES = 128;
 
     final EventLayout layout;
 
@@ -41,35 +43,59 @@ final class EventSeats {
     private @Nullable Map<Integer, short[]> rowBounds;
 
     private final LongAdder totalBytes;
-    private long allocatedBytes;
+    private long chargedBytes;
 
-    /** @param totalBytes receives the size of all that this object allocates */
+    /** @param totalBytes receives the most that this object can allocate with its current channels */
     EventSeats(EventLayout layout, LongAdder totalBytes) {
         this.layout = layout;
         this.totalBytes = totalBytes;
         counts = new long[layout.getSectionCount()];
-        addBytes(OBJECT_BYTES + layout.countBytes() + (long) Long.BYTES * counts.length);
+        addBytes(computeMaxBytes(layout));
+    }
+
+    /** Returns the size of a sold-out event without channels. */
+    static long computeMaxBytes(EventLayout layout) {
+        boolean hasSeats = IntStream.range(0, layout.getSectionCount()).anyMatch(section -> !layout.isGeneral(section));
+        return OBJECT_BYTES
+                + layout.countBytes()
+                + (long) Long.BYTES * layout.getSectionCount()
+                + (hasSeats ? 2 * SeatBitmap.countBytes(layout.getCapacity()) : 0)
+                + countTreeBytes(layout);
+    }
+
+    /** Returns what one more channel adds to {@link #computeMaxBytes}. */
+    long computeChannelBytes() {
+        return Channel.countBytes(layout)
+                + countTreeBytes(layout)
+                + (channels.isEmpty() ? SeatBitmap.countBytes(layout.getCapacity()) : 0);
+    }
+
+    /** Returns the size of one pool's {@link RowBounds}. */
+    private static long countTreeBytes(EventLayout layout) {
+        return IntStream.range(0, layout.getSectionCount())
+                .filter(section -> layout.getCapacity(section) > MAX_SCANNED_SEATS && !layout.isGeneral(section))
+                .mapToLong(section ->
+                        TREE_OBJECT_BYTES + (long) Short.BYTES * RowBounds.countNodes(layout.getCapacity(section)))
+                .sum();
     }
 
     private void addBytes(long byteCount) {
-        allocatedBytes += byteCount;
+        chargedBytes += byteCount;
         totalBytes.add(byteCount);
     }
 
     /** Called when the event drops this object. */
     void releaseBytes() {
-        addBytes(-allocatedBytes);
+        addBytes(-chargedBytes);
     }
 
     private long[] createBitmap() {
-        long[] bitmap = SeatBitmap.createBitmap(layout.getCapacity());
-        addBytes((long) Long.BYTES * bitmap.length);
-        return bitmap;
+        return SeatBitmap.createBitmap(layout.getCapacity());
     }
 
     /** Loads both ends of this object, for a prefetch. */
     long loadFields() {
-        return allocatedBytes + (rowBounds == null ? 0 : 1);
+        return chargedBytes + (rowBounds == null ? 0 : 1);
     }
 
     /** Returns a sum of the arrays' headers, for a prefetch. */
@@ -112,6 +138,7 @@ final class EventSeats {
 
     /** Adds a channel with the seats that it has already, and returns its pool. */
     int addChannel(Channel channel) {
+        addBytes(computeChannelBytes());
         if (channels.isEmpty()) {
             channels = new ArrayList<>();
             blockedSeats = createBitmap();
@@ -121,7 +148,6 @@ final class EventSeats {
             SeatBitmap.setWord(blockedSeats, wordIndex, word);
         }
         channels.add(channel);
-        addBytes(channel.countBytes());
         return channels.size();
     }
 
@@ -249,12 +275,15 @@ final class EventSeats {
     int findBestRun(int pool, int section, int count) {
         int start = layout.getStart(section);
         int end = layout.getStart(section + 1);
-        if (end - start > MAX_SCANNED_SEATS) {
-            return findRunByBounds(pool, section, count);
-        }
+        return end - start > MAX_SCANNED_SEATS
+                ? findRunByBounds(pool, section, count)
+                : findRun(pool, section, start, end, count);
+    }
+
+    /** Like {@link #findBestRun}, for the runs that begin from {@code start} and before {@code end}. */
+    private int findRun(int pool, int section, int start, int end, int count) {
         while ((start = findRunStart(pool, start, end, count)) < end) {
-            int rowEnd = layout.getRowStart(section, layout.findRow(section, start) + 1);
-            int runEnd = findRunEnd(pool, start, Math.min(rowEnd, start + count));
+            int runEnd = findRunEndInRow(pool, section, start, count);
             if (runEnd - start == count) {
                 return start;
             }
@@ -263,28 +292,31 @@ final class EventSeats {
         return -1;
     }
 
+    private int findRunEndInRow(int pool, int section, int start, int maxCount) {
+        int rowEnd = layout.getRowStart(section, layout.findRow(section, start) + 1);
+        return findRunEnd(pool, start, Math.min(rowEnd, start + maxCount));
+    }
+
     private int findRunByBounds(int pool, int section, int count) {
         if (rowBounds == null) {
             rowBounds = new HashMap<>();
         }
-        short[] tree = rowBounds.computeIfAbsent(getPoolIndex(pool, section), _ -> {
-            short[] newTree = RowBounds.createTree(layout.getRowCount(section));
-            addBytes(OBJECT_BYTES + (long) Short.BYTES * newTree.length);
-            return newTree;
-        });
-        for (int row = RowBounds.findRow(tree, count); row >= 0; row = RowBounds.findRow(tree, count)) {
-            int rowEnd = layout.getRowStart(section, row + 1);
-            int longestRun = 0;
-            int start = findRunStart(pool, layout.getRowStart(section, row), rowEnd, 1);
-            while (start < rowEnd) {
-                int end = findRunEnd(pool, start, Math.min(rowEnd, start + count));
-                if (end - start == count) {
-                    return start;
-                }
-                longestRun = Math.max(longestRun, end - start);
-                start = findRunStart(pool, end, rowEnd, 1);
+        short[] tree = rowBounds.computeIfAbsent(
+                getPoolIndex(pool, section), _ -> RowBounds.createTree(layout.getCapacity(section)));
+        for (int block; (block = RowBounds.findBlock(tree, count)) >= 0; ) {
+            int start = layout.getStart(section) + block * RowBounds.BLOCK_SEATS;
+            int end = Math.min(layout.getStart(section + 1), start + RowBounds.BLOCK_SEATS);
+            int offset = findRun(pool, section, start, end, count);
+            if (offset >= 0) {
+                return offset;
             }
-            RowBounds.setBound(tree, row, longestRun);
+            int longestRun = 0;
+            while (longestRun < count - 1 && (start = findRunStart(pool, start, end, 1)) < end) {
+                int runEnd = findRunEndInRow(pool, section, start, count);
+                longestRun = Math.max(longestRun, runEnd - start);
+                start = runEnd;
+            }
+            RowBounds.setBound(tree, block, longestRun);
         }
         return -1;
     }
@@ -356,10 +388,13 @@ final class EventSeats {
         for (int pool = 0; rowBounds != null && pool <= channels.size(); pool++) {
             short[] tree = rowBounds.get(getPoolIndex(pool, section));
             if (tree != null) {
-                int row = layout.findRow(section, offset);
-                do {
-                    RowBounds.setBound(tree, row++, MAX_CART_SEATS);
-                } while (layout.getRowStart(section, row) < offset + count);
+                // A run that reaches these seats can begin earlier in their row.
+                int rowStart = layout.getRowStart(section, layout.findRow(section, offset));
+                int firstSeat = Math.max(rowStart, offset - MAX_CART_SEATS + 1) - layout.getStart(section);
+                int endSeat = offset + count - layout.getStart(section);
+                for (int block = firstSeat / RowBounds.BLOCK_SEATS; block * RowBounds.BLOCK_SEATS < endSeat; block++) {
+                    RowBounds.setBound(tree, block, MAX_CART_SEATS);
+                }
             }
         }
     }

@@ -38,7 +38,7 @@ final class EventTable implements RecordTable {
     private static final int PAGE_WORDS = 64;
 
     /** What remains of an archived event, with its share of the indexes and a limit group. */
-    private static final long BYTES_PER_EVENT = 400;
+    static final long BYTES_PER_EVENT = 400;
 
     final ChangeSequence changes = new ChangeSequence();
     final SlotMarks statusMarks = new SlotMarks();
@@ -46,14 +46,15 @@ final class EventTable implements RecordTable {
 
     private final LimitGroups groups;
     private final LongAdder allocatedBytes = new LongAdder();
+    private final LongAdder holdBytes = new LongAdder();
     private final List<List<Event>> partitions = new ArrayList<>();
     private final BlockWriter blocks = new BlockWriter(1);
     private final int[] changedSlots = new int[Prefetching.WINDOW_SIZE];
     private final Prefetching prefetching = new Prefetching();
     private final ByteWriter payload = new ByteWriter(64);
 
-    /** During a restore: the channels of each event ID, by pool. */
-    private final Map<Long, SortedMap<Integer, Channel>> restoredChannels = new HashMap<>();
+    /** During a restore: the channel records of each event ID. Decoded, those of events that a later record archives could exhaust the heap. */
+    private final Map<Long, ByteWriter> restoredChannels = new HashMap<>();
 
     private IdIndex slots = new IdIndex();
 
@@ -87,8 +88,13 @@ final class EventTable implements RecordTable {
         return eventCount;
     }
 
+    /** Includes what the events allocate at their first sale, and omits {@link #getHoldBytes}. */
     long getAllocatedBytes() {
         return BYTES_PER_EVENT * eventCount + allocatedBytes.sum();
+    }
+
+    long getHoldBytes() {
+        return holdBytes.sum();
     }
 
     /** Returns an event's slot, or 0. */
@@ -180,7 +186,7 @@ final class EventTable implements RecordTable {
 
     void setHolds(Event event, long[] holds) {
         if (holds != event.holds) {
-            allocatedBytes.add((long) Long.BYTES * (holds.length - event.holds.length));
+            holdBytes.add((long) Long.BYTES * (holds.length - event.holds.length));
             event.holds = holds;
         }
     }
@@ -316,6 +322,7 @@ final class EventTable implements RecordTable {
         eventIds = new long[2];
         eventCount = 0;
         allocatedBytes.reset();
+        holdBytes.reset();
         partitions.forEach(List::clear);
         restoredChannels.clear();
         slots = new IdIndex();
@@ -333,6 +340,11 @@ final class EventTable implements RecordTable {
                     event.setVersion(block.readVarint());
                     event.setTimeMs(block.readVarint());
                     event.setState(state, block.readVarint());
+                    if (event.isArchived()) {
+                        setLayout(event, null);
+                        restoredChannels.remove(event.getId());
+                        groups.markArchivedEvent(event.getId());
+                    }
                 }
                 case GROUP -> {
                     event.setGroupSlot(groups.getOrCreateSlot(block.readSignedVarint()));
@@ -343,38 +355,66 @@ final class EventTable implements RecordTable {
                     var create =
                             (CreateEvent) CommandCodec.readPayload(ByteReader.wrap(block.readBytes(block.readCount())));
                     setLayout(event, create.sections());
+                    restoredChannels.remove(event.getId());
                 }
-                case CHANNEL -> restoreChannel(event, block);
-                case CHANNEL_PAGE -> restoreChannelPage(event, block);
+                case CHANNEL, CHANNEL_PAGE -> keepChannelRecord(event, type, block);
                 default ->
                     throw new IllegalArgumentException("event " + event.getId() + " has the record type " + type);
             }
         }
     }
 
-    private SortedMap<Integer, Channel> getRestoredChannels(Event event) {
-        return restoredChannels.computeIfAbsent(event.getId(), _ -> new TreeMap<>());
+    private void keepChannelRecord(Event event, int type, ByteReader block) {
+        EventLayout layout = event.getSeats().layout;
+        ByteWriter records = restoredChannels.computeIfAbsent(event.getId(), _ -> new ByteWriter(64));
+        records.writeByte(type);
+        records.writeByte(block.readByte());
+        int valueCount = layout.getSectionCount();
+        if (type == CHANNEL) {
+            byte[] name = block.readBytes(block.readByte());
+            records.writeByte(name.length);
+            records.writeBytes(name, 0, name.length);
+        } else {
+            int start = (int) block.readVarint();
+            records.writeVarint(start);
+            valueCount = Math.min(PAGE_WORDS, Math.ceilDiv(layout.getCapacity(), Long.SIZE) - start);
+        }
+        for (int index = 0; index < valueCount; index++) {
+            records.writeVarint(block.readVarint());
+        }
     }
 
-    private void restoreChannel(Event event, ByteReader block) {
-        int pool = block.readByte();
-        var name = new String(block.readBytes(block.readByte()), StandardCharsets.US_ASCII);
-        // Only the pages with a blocked seat follow.
-        var channel = new Channel(name, event.getSeats().layout);
-        getRestoredChannels(event).put(pool, channel);
+    private static void restoreChannels(Event event, ByteReader records) {
+        SortedMap<Integer, Channel> channels = new TreeMap<>();
+        while (records.getRemaining() > 0) {
+            int type = records.readByte();
+            int pool = records.readByte();
+            Channel channel = type == CHANNEL ? readChannel(event.getSeats().layout, records) : channels.get(pool);
+            if (channel == null) {
+                throw new IllegalArgumentException(
+                        "event " + event.getId() + " has blocked seats without their channel");
+            }
+            channels.put(pool, channel);
+            if (type == CHANNEL_PAGE) {
+                readChannelPage(channel, records);
+            }
+        }
+        channels.values().forEach(event.getSeats()::addChannel);
+    }
+
+    /** Only the pages with a blocked seat follow. */
+    private static Channel readChannel(EventLayout layout, ByteReader records) {
+        var channel = new Channel(new String(records.readBytes(records.readByte()), StandardCharsets.US_ASCII), layout);
         for (int section = 0; section < channel.quotas.length; section++) {
-            Parity.setLong(channel.quotas, section, block.readVarint());
+            Parity.setLong(channel.quotas, section, records.readVarint());
         }
+        return channel;
     }
 
-    private void restoreChannelPage(Event event, ByteReader block) {
-        Channel channel = getRestoredChannels(event).get(block.readByte());
-        if (channel == null) {
-            throw new IllegalArgumentException("event " + event.getId() + " has blocked seats without their channel");
-        }
-        int start = (int) block.readVarint();
+    private static void readChannelPage(Channel channel, ByteReader records) {
+        int start = (int) records.readVarint();
         for (int index = start; index < getPageEnd(channel.blockedSeats, start); index++) {
-            SeatBitmap.setWord(channel.blockedSeats, index, block.readVarint());
+            SeatBitmap.setWord(channel.blockedSeats, index, records.readVarint());
         }
     }
 
@@ -388,9 +428,9 @@ final class EventTable implements RecordTable {
                 setLayout(event, null);
                 continue;
             }
-            SortedMap<Integer, Channel> channels = restoredChannels.get(event.getId());
-            if (channels != null) {
-                channels.values().forEach(event.getSeats()::addChannel);
+            ByteWriter records = restoredChannels.remove(event.getId());
+            if (records != null) {
+                restoreChannels(event, new ByteReader().reset(records.getArray(), 0, records.getLength()));
             }
             if (event.getGroupSlot() != 0) {
                 groups.addUnarchivedEvents(event.getGroupSlot(), 1);

@@ -22,8 +22,11 @@ final class HeldCharges {
     /** One hold in this many counts its owner's carts even without a limit, so that no index is built from very many. */
     private static final int SAMPLE_INTERVAL = 64;
 
-    private static final int BYTES_PER_INDEX = 400;
-    private static final int BYTES_PER_CHARGE = 160;
+    static final int BYTES_PER_INDEX = 400;
+
+    /** With its entry in {@link Index#seatCounts}. */
+    static final int BYTES_PER_CHARGE = 200;
+
     private static final Comparator<Charge> ORDER = Comparator.comparingInt(Charge::groupSlot)
             .thenComparingLong(Charge::deadlineMs)
             .thenComparingLong(Charge::cartId)

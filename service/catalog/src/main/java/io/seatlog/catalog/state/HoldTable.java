@@ -13,6 +13,12 @@ final class HoldTable {
     static final long[] EMPTY = {};
     static final int MIN_CAPACITY = 4;
 
+    /** At the lowest load that {@link #shrinkTable} leaves. */
+    static final int MAX_BYTES_PER_HOLD = 72;
+
+    /** A smaller table would change its size too often. */
+    private static final int MIN_SHRINKING_CAPACITY = 64;
+
     private static final int BLOCK_SHIFT = 3;
 
     private static final int ROOT = 1;
@@ -68,6 +74,18 @@ final class HoldTable {
         }
         addEntry(table, createKey(cart), cart.deadlineMs);
         return table;
+    }
+
+    /** Returns {@code table}, or a smaller one if less than a quarter of it is used. */
+    static long[] shrinkTable(long[] table) {
+        int capacity = getCapacity(table);
+        long holdCount = Parity.getLong(table, 0);
+        if (holdCount == 0 && capacity > MIN_CAPACITY) {
+            return EMPTY;
+        }
+        return capacity >= MIN_SHRINKING_CAPACITY && holdCount < capacity / 4
+                ? copyEntries(table, createTable(capacity / 2))
+                : table;
     }
 
     private static long[] copyEntries(long[] source, long[] target) {

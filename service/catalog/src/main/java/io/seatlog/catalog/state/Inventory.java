@@ -142,6 +142,11 @@ public final class Inventory implements IncrementalStateMachine {
         return seats.getMaxResultBytes();
     }
 
+    /** Returns the heap that the numbered seats and the catalog take now. Any thread may call this. */
+    public long getAllocatedBytes() {
+        return seats.getMaxStateBytes().orElseThrow() + catalog.getSize().getAllocatedBytes();
+    }
+
     @Override
     public long getExcessBytes() {
         return catalog.getExcessBytes();

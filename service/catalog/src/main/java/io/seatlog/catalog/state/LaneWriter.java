@@ -1,6 +1,7 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
+import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.state.CartCells.FreeSlots;
 import java.util.stream.Stream;
 
@@ -74,8 +75,21 @@ final class LaneWriter {
 
     void addBoughtSeats(long owner, int groupSlot, int difference) {
         tables.counts.addBoughtSeats(owner, groupSlot, difference);
-        changedCounts.pushValue(groupSlot);
-        changedCounts.pushValue(owner);
+        if (!isCountMarked(owner, groupSlot)) {
+            changedCounts.pushValue(groupSlot);
+            changedCounts.pushValue(owner);
+        }
+    }
+
+    /** Finds the marks of the current cart, which would otherwise take more memory than its items. */
+    private boolean isCountMarked(long owner, int groupSlot) {
+        int endDepth = Math.min(changedCounts.getSize(), 2 * CatalogLimits.MAX_CART_EVENTS);
+        for (int depth = 0; depth < endDepth && changedCounts.peekValue(depth) == owner; depth += 2) {
+            if (changedCounts.peekValue(depth + 1) == groupSlot) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Passes the marks and the unused slots to the tables, after all lanes have ended. */

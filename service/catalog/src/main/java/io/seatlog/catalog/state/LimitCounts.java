@@ -6,6 +6,8 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.command.RecordTable;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The bought seats of each (owner, limit group), under the owner's key. They outlive transfers and archiving, unlike the {@link HeldCharges}.
@@ -14,6 +16,9 @@ import java.util.concurrent.atomic.LongAdder;
  * group's slot and the count.
  */
 final class LimitCounts implements RecordTable {
+    /** What one more entry takes while the segments double, and its mark for the next checkpoint. */
+    static final int MAX_BYTES_PER_COUNT = 80;
+
     private static final int COUNT_BITS = 19;
     private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
 
@@ -97,6 +102,9 @@ final class LimitCounts implements RecordTable {
         Parity.setLong(segment, position, owner);
 
         setValue(segment, position, (long) groupSlot << GROUP_SHIFT | boughtCount);
+        if (boughtCount == 0) {
+            shrinkSegment(getSegmentIndex(owner));
+        }
     }
 
     /** Removes the entry if it has no count. */
@@ -160,14 +168,29 @@ final class LimitCounts implements RecordTable {
     /** Drops the counts of retired groups. They need no tombstones: after a restore, they are dropped again. */
     void removeRetiredCounts(int partition) {
         for (int index = partition; index < segments.length; index += partitionCount) {
-            removeRetiredCounts(segments[index]);
+            removeCounts(segments[index], groups::isRetired);
+            shrinkSegment(index);
         }
     }
 
-    private void removeRetiredCounts(long[] segment) {
+    /** Frees the counts that the restored deltas have for groups which have retired since. */
+    void finishRestore() {
+        IntStream.range(0, segments.length).parallel().forEach(index -> {
+            removeObsoleteCounts(segments[index]);
+            shrinkSegment(index);
+        });
+    }
+
+    private void removeObsoleteCounts(long[] segment) {
+        if (groups.hasObsoleteGroups()) {
+            removeCounts(segment, groups::isObsolete);
+        }
+    }
+
+    private void removeCounts(long[] segment, IntPredicate isGroupRemoved) {
         for (int position = HEADER_WORDS; position < segment.length; position += 2) {
             while (segment[position + 1] != 0
-                    && groups.isRetired(getGroupSlot(Parity.getLong(segment, position + 1)))) {
+                    && isGroupRemoved.test(getGroupSlot(Parity.getLong(segment, position + 1)))) {
                 setValue(segment, position, 0);
             }
         }
@@ -206,14 +229,30 @@ final class LimitCounts implements RecordTable {
     /** Returns a segment with a capacity for one more entry. */
     private long[] ensureCapacity(int segmentIndex) {
         long[] segment = segments[segmentIndex];
-        return Segments.isFull(Parity.getLong(segment, 0), getCapacity(segment), segmentIndex)
-                ? growSegment(segmentIndex)
+        return isFull(segmentIndex)
+                ? resizeSegment(segmentIndex, Math.max(MIN_CAPACITY, 2 * getCapacity(segment)))
                 : segment;
     }
 
-    private long[] growSegment(int segmentIndex) {
+    private boolean isFull(int segmentIndex) {
+        long[] segment = segments[segmentIndex];
+        return Segments.isFull(Parity.getLong(segment, 0), getCapacity(segment), segmentIndex);
+    }
+
+    private void shrinkSegment(int segmentIndex) {
+        long[] segment = segments[segmentIndex];
+        int capacity = getCapacity(segment);
+        while (Segments.isSparse(Parity.getLong(segment, 0), capacity)) {
+            capacity /= 2;
+        }
+        if (capacity < getCapacity(segment)) {
+            resizeSegment(segmentIndex, capacity);
+        }
+    }
+
+    private long[] resizeSegment(int segmentIndex, int capacity) {
         long[] oldSegment = segments[segmentIndex];
-        long[] segment = new long[HEADER_WORDS + 2 * Math.max(MIN_CAPACITY, 2 * getCapacity(oldSegment))];
+        long[] segment = new long[HEADER_WORDS + 2 * capacity];
         segment[0] = oldSegment[0];
         for (int oldPosition = HEADER_WORDS; oldPosition < oldSegment.length; oldPosition += 2) {
             if (oldSegment[oldPosition] != 0) {
@@ -311,6 +350,12 @@ final class LimitCounts implements RecordTable {
             }
             prefetching.consumeSum(loadEntries(ownerHashes, groupSlots, count));
             for (int index = 0; index < count; index++) {
+                if (groups.isObsolete(groupSlots[index])) {
+                    continue;
+                }
+                if (isFull(getSegmentIndex(owners[index]))) {
+                    removeObsoleteCounts(segments[getSegmentIndex(owners[index])]);
+                }
                 changeEntry(
                         owners[index],
                         groupSlots[index],

@@ -15,7 +15,10 @@ final class LimitGroups implements RecordTable {
     private static final int TICKET_LIMIT = 2;
     private static final int UNARCHIVED_EVENT_COUNT = 3;
     private static final int IS_RETIRED = 4;
-    private static final int FIELD_COUNT = 5;
+    /** A restore has found the group retired. {@link #isRetired} cannot tell before its end, since no group is in use yet. */
+    private static final int IS_OBSOLETE = 5;
+
+    private static final int FIELD_COUNT = 6;
 
     private final LongStack changedSlots = new LongStack();
     private final BlockWriter blocks = new BlockWriter(1);
@@ -23,6 +26,7 @@ final class LimitGroups implements RecordTable {
     private IdIndex privateSlots = new IdIndex();
     private long[] fields = new long[4 * FIELD_COUNT];
     private int lastSlot;
+    private boolean hasObsoleteGroups;
 
     /** Returns a group's slot, or 0. */
     int findSlot(long groupId) {
@@ -78,6 +82,27 @@ final class LimitGroups implements RecordTable {
         return getField(slot, IS_RETIRED) != 0 || (getField(slot, IS_PRIVATE) != 0 && !isInUse(slot));
     }
 
+    boolean hasObsoleteGroups() {
+        return hasObsoleteGroups;
+    }
+
+    boolean isObsolete(int slot) {
+        return hasObsoleteGroups && getField(slot, IS_OBSOLETE) != 0;
+    }
+
+    /** Ends the event's private group, if a restore has met it. */
+    synchronized void markArchivedEvent(long eventId) {
+        int slot = findSlot(-eventId);
+        if (slot != 0) {
+            markObsolete(slot);
+        }
+    }
+
+    private void markObsolete(int slot) {
+        setField(slot, IS_OBSOLETE, 1);
+        hasObsoleteGroups = true;
+    }
+
     void retireGroup(int slot) {
         setField(slot, IS_RETIRED, 1);
         changedSlots.pushValue(slot);
@@ -131,12 +156,15 @@ final class LimitGroups implements RecordTable {
         privateSlots = new IdIndex();
         fields = new long[4 * FIELD_COUNT];
         lastSlot = 0;
+        hasObsoleteGroups = false;
     }
 
     @Override
     public synchronized void restoreBlock(ByteReader block) {
         while (block.getRemaining() > 0) {
-            setField(getOrCreateSlot(block.readVarint()), IS_RETIRED, 1);
+            int slot = getOrCreateSlot(block.readVarint());
+            setField(slot, IS_RETIRED, 1);
+            markObsolete(slot);
         }
     }
 }

@@ -11,7 +11,7 @@ final class LongStack {
     private static final long[] NO_PAGE = {};
 
     /** The full pages below {@link #top}. */
-    private final List<long[]> pages = new ArrayList<>();
+    private List<long[]> pages = new ArrayList<>();
 
     private long[] top = new long[MIN_CAPACITY];
     private int topSize;
@@ -79,6 +79,16 @@ final class LongStack {
         }
     }
 
+    /** Moves all values to a new stack, in constant time. */
+    LongStack takeValues() {
+        var target = new LongStack();
+        target.pages = pages;
+        target.top = top;
+        target.topSize = topSize;
+        clearValues();
+        return target;
+    }
+
     /** Returns the value below {@code depth} others. */
     long peekValue(int depth) {
         int index = getSize() - 1 - depth;
@@ -86,7 +96,7 @@ final class LongStack {
     }
 
     void clearValues() {
-        pages.clear();
+        pages = new ArrayList<>();
         top = new long[MIN_CAPACITY];
         sparePage = NO_PAGE;
         topSize = 0;

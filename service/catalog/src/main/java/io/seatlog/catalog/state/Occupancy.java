@@ -12,6 +12,10 @@ final class Occupancy {
     private final Cart expiredCart = new Cart();
     private final Prefetching prefetching = new Prefetching();
 
+    // What this lane has added to the sums of the events' held carts: of all events, and of those with a ticket limit.
+    long holdCount;
+    long limitedHoldCount;
+
     Occupancy(CatalogTables tables, LaneWriter writer) {
         this.tables = tables;
         this.writer = writer;
@@ -70,6 +74,7 @@ final class Occupancy {
         event.addCartCounts(1, 0);
         if (cart.state == CartState.HELD) {
             event.addCartCounts(0, 1);
+            countHolds(event, 1);
             tables.events.setHolds(event, HoldTable.addHold(event.holds, cart));
         }
     }
@@ -83,10 +88,26 @@ final class Occupancy {
 
     void endHold(Event event, Cart cart) {
         event.addCartCounts(0, -1);
+        countHolds(event, -1);
         HoldTable.removeHold(event.holds, cart);
-        if (event.getHeldCartCount() == 0 && HoldTable.getCapacity(event.holds) > HoldTable.MIN_CAPACITY) {
-            tables.events.setHolds(event, HoldTable.EMPTY);
-        }
+        tables.events.setHolds(event, HoldTable.shrinkTable(event.holds));
+    }
+
+    /** For an event that is being archived. */
+    void dropHolds(Event event) {
+        countHolds(event, -event.getHeldCartCount());
+        tables.events.setHolds(event, HoldTable.EMPTY);
+    }
+
+    /** Precedes the calls of {@link #restoreHold}. */
+    void resetHoldCounts() {
+        holdCount = 0;
+        limitedHoldCount = 0;
+    }
+
+    private void countHolds(Event event, int difference) {
+        holdCount += difference;
+        limitedHoldCount += event.getGroupSlot() == 0 ? 0 : difference;
     }
 
     /** Takes the seats of a restored held cart, in each event in which it has not expired. */

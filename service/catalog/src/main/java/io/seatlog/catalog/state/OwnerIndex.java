@@ -32,8 +32,9 @@ final class OwnerIndex {
         Arrays.fill(pages, NO_PAGE);
     }
 
-    long getAllocatedBytes() {
-        return allocatedBytes.sum();
+    /** Includes the page that each of {@code cartCount} carts can need when it enters this index. */
+    long countBytes(int cartCount) {
+        return Math.max(allocatedBytes.sum(), (long) Long.BYTES * getShardCount() * Math.min(pages.length, cartCount));
     }
 
     /** @param ownerHash see {@link CatalogKeys#hashId} */

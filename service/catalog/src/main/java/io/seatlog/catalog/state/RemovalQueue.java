@@ -16,6 +16,7 @@ final class RemovalQueue {
     private final LongStack[] cachedSlots = new LongStack[CACHE_SIZE];
 
     private long addedCount;
+    private long entryCount;
 
     void addCart(Cart cart) {
         long interval = (cart.getUnsoldVisibleUntilMs() >>> INTERVAL_SHIFT) + 1;
@@ -26,6 +27,11 @@ final class RemovalQueue {
         }
         cachedSlots[index].pushValue(CartIndex.createEntry(CatalogKeys.hashId(cart.cartId), cart.slot));
         addedCount++;
+        entryCount++;
+    }
+
+    long countBytes() {
+        return Long.BYTES * entryCount;
     }
 
     /** Returns how many carts were added since the last call. */
@@ -42,6 +48,7 @@ final class RemovalQueue {
             int count = (int) Math.min(maxCount, entries.getSize());
             entries.moveValues(target, count);
             maxCount -= count;
+            entryCount -= count;
             if (entries.isEmpty()) {
                 slotsByInterval.pollFirstEntry();
                 Arrays.fill(cachedIntervals, 0);
@@ -51,6 +58,7 @@ final class RemovalQueue {
 
     void clearSlots() {
         slotsByInterval.clear();
+        entryCount = 0;
         Arrays.fill(cachedIntervals, 0);
     }
 }

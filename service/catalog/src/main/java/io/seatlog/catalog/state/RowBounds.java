@@ -3,20 +3,27 @@ package io.seatlog.catalog.state;
 import static io.seatlog.catalog.CatalogLimits.MAX_CART_SEATS;
 
 /**
- * An upper bound on the longest free run of each row of a section, in a binary tree of maxima. A search lowers the
- * bounds that it finds too high, so they affect its cost and never its result.
+ * For each block of a section's seats, an upper bound on the longest free run that starts in it, in a binary tree of maxima. A search
+ * lowers the bounds that it finds too high, so they affect its cost and never its result.
  *
  * <p>The tree is a bare array, to save an object per section. A node holds how far its bound is below the largest cart.
  */
 final class RowBounds {
+    /** One cache line of a {@link SeatBitmap}. With a leaf per row, short rows would take more memory than their seats. */
+    static final int BLOCK_SEATS = 256;
+
     private RowBounds() {}
 
-    static short[] createTree(int rowCount) {
-        return new short[2 * Integer.highestOneBit(2 * rowCount - 1)];
+    static short[] createTree(int seatCount) {
+        return new short[countNodes(seatCount)];
     }
 
-    /** Returns the first row whose bound is at least {@code runLength}, or -1. It can be beyond the last row. */
-    static int findRow(short[] tree, int runLength) {
+    static int countNodes(int seatCount) {
+        return 2 * Integer.highestOneBit(2 * Math.ceilDiv(seatCount, BLOCK_SEATS) - 1);
+    }
+
+    /** Returns the first block whose bound is at least {@code runLength}, or -1. It can be beyond the last seat. */
+    static int findBlock(short[] tree, int runLength) {
         if (getBound(tree, 1) < runLength) {
             return -1;
         }
@@ -27,8 +34,8 @@ final class RowBounds {
         return node - tree.length / 2;
     }
 
-    static void setBound(short[] tree, int row, int bound) {
-        for (int node = tree.length / 2 + row; getBound(tree, node) != bound; node /= 2) {
+    static void setBound(short[] tree, int block, int bound) {
+        for (int node = tree.length / 2 + block; getBound(tree, node) != bound; node /= 2) {
             tree[node] = (short) Parity.encodeInt(MAX_CART_SEATS - bound);
             if (node == 1) {
                 return;

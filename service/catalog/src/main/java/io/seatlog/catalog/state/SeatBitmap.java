@@ -12,6 +12,10 @@ final class SeatBitmap {
         return new long[2 * Math.ceilDiv(seatCount, Long.SIZE)];
     }
 
+    static long countBytes(int seatCount) {
+        return 2L * Long.BYTES * Math.ceilDiv(seatCount, Long.SIZE);
+    }
+
     static int getWordCount(long[] bitmap) {
         return bitmap.length / 2;
     }

@@ -11,6 +11,8 @@ final class Segments {
     private static final int MIN_LOAD_PERCENT = 55;
     private static final int LOAD_PERCENT_RANGE = 25;
 
+    private static final int MIN_SHRINKING_CAPACITY = 16;
+
     private Segments() {}
 
     /** @param hash see {@link CatalogKeys#hashId} */
@@ -21,6 +23,11 @@ final class Segments {
     /** Segments fill evenly, so equal thresholds would make all of them grow at the same moment. */
     static boolean isFull(long entryCount, int capacity, int segmentIndex) {
         return 100 * (entryCount + 1) > (long) capacity * (MIN_LOAD_PERCENT + segmentIndex * 7 % LOAD_PERCENT_RANGE);
+    }
+
+    /** Whether half of {@code capacity} would do. */
+    static boolean isSparse(long entryCount, int capacity) {
+        return capacity >= MIN_SHRINKING_CAPACITY && entryCount < capacity / 8;
     }
 
     /**

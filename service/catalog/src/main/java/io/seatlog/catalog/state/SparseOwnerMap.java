@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A value for each of a few owners. Lanes may use it concurrently for different owners. */
 final class SparseOwnerMap<V> {
     private static final int GROUP_COUNT = 1 << 12;
+    private static final int BYTES_PER_ENTRY = 112;
 
     private final Map<Long, V> values = new ConcurrentHashMap<>();
 
@@ -20,6 +21,10 @@ final class SparseOwnerMap<V> {
         return Parity.decodeInt(counts[CatalogKeys.hashId(owner) & (counts.length - 1)]) == 0
                 ? null
                 : values.get(owner);
+    }
+
+    long countBytes() {
+        return (long) BYTES_PER_ENTRY * values.size();
     }
 
     long loadGroups(int[] ownerHashes, int count) {

@@ -4,13 +4,16 @@ import static io.seatlog.catalog.CatalogStatus.LIMIT_EXCEEDED;
 import static io.seatlog.catalog.CatalogStatus.OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.seatlog.catalog.CatalogCommand.ArchiveEvent;
+import io.seatlog.catalog.CatalogCommand.Block;
 import io.seatlog.catalog.CatalogCommand.CreateEvent;
 import io.seatlog.catalog.CatalogCommand.Exchange;
 import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogCommand.Purchase;
 import io.seatlog.catalog.CatalogCommand.Refund;
 import io.seatlog.catalog.CatalogCommand.Release;
+import io.seatlog.catalog.CatalogCommand.RetireLimitGroup;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogResult.CartResult;
 import io.seatlog.catalog.CatalogView.CartSummary;
@@ -18,6 +21,7 @@ import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.Section;
 import io.seatlog.command.RecordChunks;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -28,7 +32,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The paths that the small catalogs of the property tests do not reach. */
 @Tag("slow")
@@ -42,9 +46,8 @@ class LargeCatalogTest extends CatalogDriver {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {EventSeats.MAX_SCANNED_SEATS, EventSeats.MAX_SCANNED_SEATS + 1})
-    void bestAvailableIsTheLowestRunWithinARow(int capacity) {
-        int rowLength = 150;
+    @CsvSource({"2048, 150", "2049, 150", "2049, 2049", "3000, 700", "2500, 7"})
+    void bestAvailableIsTheLowestRunWithinARow(int capacity, int rowLength) {
         expect(OK, new CreateEvent(1, List.of(Section.createSeated(13, 5), Section.createSeated(capacity, rowLength))));
         var takenSeats = new BitSet();
         List<long[]> holds = new ArrayList<>();
@@ -164,6 +167,51 @@ class LargeCatalogTest extends CatalogDriver {
         assertThat(restored.getExcessBytes()).isLessThan(catalog.getExcessBytes() * 21 / 20);
     }
 
+    /** Each had a tree of 2 MiB, which no admission had reserved. */
+    @Test
+    void bestAvailableHoldsInShortRowsTakeOnlyWhatTheEventWasCharged() {
+        expect(OK, new CreateEvent(1, List.of(Section.createSeated(1_000_000, 2))));
+        expect(OK, new Block(1, 0, "partner", List.of(Item.ofSeats(1, 0, 0, 2))));
+        long eventBytes = catalog.getSize().eventBytes();
+        expect(OK, new Hold(1, 1, TTL_MS, "partner", 0, List.of(Item.ofCount(1, 0, 2))));
+        buyCart(2, 2, Item.ofCount(1, 0, 2));
+        assertThat(catalog.getSize().eventBytes()).isEqualTo(eventBytes).isLessThan(1_100_000);
+    }
+
+    @Test
+    void restoreKeepsNoChannelsOfArchivedEventsAndNoCountsOfRetiredGroups() {
+        List<byte[]> parts = new ArrayList<>();
+        for (long eventId = 1; eventId <= 10; eventId++) {
+            List<Section> sections = List.of(Section.createSeated(1_000_000, 100));
+            expect(OK, new CreateEvent(eventId, EventState.OPEN, 0, eventId % 2 * eventId, 4, 0, sections));
+            for (int channel = 0; channel < 63; channel++) {
+                expect(OK, new Block(eventId, 0, "c" + channel, List.of(Item.ofSeats(eventId, 0, channel, 1))));
+            }
+            for (long owner = 1; owner <= 5_000; owner++) {
+                buyCart(eventId << 20 | owner, owner, bestSeats(eventId, 1));
+            }
+            parts.addAll(writeChanges());
+            expect(OK, new ArchiveEvent(eventId, 0));
+            execute(new RetireLimitGroup(eventId));
+            parts.addAll(writeChanges());
+        }
+        var restored = new Catalog(CAPACITY);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        restored.restoreSnapshot(parts);
+        // The channels took 160 MB.
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(40_000_000);
+        assertThat(restored.getSize().countBytes()).isLessThan(catalog.getSize().countBytes());
+    }
+
+    private List<byte[]> writeChanges() {
+        var changes = new RecordChunks(catalog.getRecordTables());
+        for (boolean isComplete = false; !isComplete; ) {
+            isComplete = changes.writeChanges();
+        }
+        return changes.takeChunks();
+    }
+
     @Test
     void aRestoreOnSeveralThreadsGivesTheSameState() {
         int eventCount = 500;
@@ -184,11 +232,7 @@ class LargeCatalogTest extends CatalogDriver {
             }
             changeCart(cartId, 1 + cartId % 30_011, eventCount);
         }
-        var changes = new RecordChunks(catalog.getRecordTables());
-        for (boolean isComplete = false; !isComplete; ) {
-            isComplete = changes.writeChanges();
-        }
-        parts.addAll(changes.takeChunks());
+        parts.addAll(writeChanges());
         var restored = new Catalog(CAPACITY);
         restored.restoreSnapshot(parts);
         assertThat(restored.getTotals()).isEqualTo(catalog.getTotals());
