@@ -34,7 +34,8 @@ export type Status =
   | "LIMIT_MISMATCH"
   | "LIMIT_GROUP_NOT_FOUND"
   | "LIMIT_GROUP_IN_USE"
-  | "LIMIT_GROUP_RETIRED";
+  | "LIMIT_GROUP_RETIRED"
+  | "REFUND_DENIED";
 
 export type SeatState = "FREE" | "HELD" | "SOLD";
 export type CartState = "HELD" | "SOLD" | "RELEASED" | "REFUNDED" | "EXPIRED";
@@ -164,9 +165,8 @@ export interface Seat {
   readonly expiresAtMs?: number;
 }
 
-export interface Cart {
-  readonly cartId: Id;
-  readonly owner: Id;
+/** Its `events` include the archived ones, which have no `items`. */
+export interface Cart extends CartRef {
   readonly state: CartState;
   readonly version: number;
   readonly expiresAtMs?: number;

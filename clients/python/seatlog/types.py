@@ -39,6 +39,7 @@ Status: TypeAlias = Literal[
     "LIMIT_GROUP_NOT_FOUND",
     "LIMIT_GROUP_IN_USE",
     "LIMIT_GROUP_RETIRED",
+    "REFUND_DENIED",
 ]
 SeatState: TypeAlias = Literal["FREE", "HELD", "SOLD"]
 CartState: TypeAlias = Literal["HELD", "SOLD", "RELEASED", "REFUNDED", "EXPIRED"]
@@ -140,9 +141,10 @@ class Seat:
 
 
 @dataclass(frozen=True, kw_only=True)
-class Cart:
-    cart_id: int
-    owner: int
+class Cart(CartRef):
+    """events includes the archived events, which have no items."""
+
+    events: Sequence[int] = ()
     state: CartState
     version: int
     expires_at_ms: int | None = None
@@ -238,9 +240,18 @@ class Change(Executed):
     owner: int | None = None
     new_owner: int | None = None
     seats: Sequence[int] = ()
+    ttl_ms: int | None = None
+    not_after_ms: int | None = None
     cart_id: int | None = None
+    events: Sequence[int] = ()
+    event: int | None = None
     event_id: int | None = None
+    state: EventState | None = None
+    limit_group: int | None = None
+    ticket_limit: int | None = None
+    max_carts: int | None = None
     channel: str | None = None
+    keeps_seat_count: bool = False
     carts: Sequence[SoldCart] = ()
     sections: Sequence[SectionLayout] = ()
 

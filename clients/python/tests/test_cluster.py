@@ -1,15 +1,19 @@
 """ClientLibrariesTest starts the cluster, and passes its URLs and the process ID of the first replica."""
 
+import dataclasses
 import os
+import re
 import signal
 import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from seatlog import (
     CartItem,
     CartRef,
+    Change,
     Executed,
     InvalidRequestError,
     Result,
@@ -92,7 +96,10 @@ class ClusterTest(unittest.TestCase):
         transferred = CartRef(cart_id=12, owner=12, events=[event])
         require_success(client.scan_cart(transferred))
         self.assertIsNone(client.find_cart(cart))
-        self.assertEqual((found := client.find_cart(transferred)) and found.scanned_events, (event,))
+        found = client.find_cart(transferred)
+        assert found is not None
+        self.assertEqual(found.scanned_events, (event,))
+        self.assertEqual(client.find_cart(found), found)
 
         require_success(client.hold_cart(13, create_items(1), owner=11, ttl_ms=TTL_MS))
         require_success(client.release_cart(CartRef(cart_id=13, owner=11, events=[event])))
@@ -110,6 +117,17 @@ class ClusterTest(unittest.TestCase):
         wait_until(
             lambda: "archiveEvent" in [c.operation for c in client.read_changes(start="oldest", events=[event]).changes]
         )
+        changes = {change.operation: change for change in client.read_changes(start="oldest", events=[event]).changes}
+        self.assertEqual((changes["createEvent"].limit_group, changes["createEvent"].ticket_limit), (11, 8))
+        self.assertEqual((changes["scan"].events, changes["scan"].event), ((event,), event))
+
+    def test_change_has_every_field_of_the_schema(self) -> None:
+        schema = (Path(__file__).parents[3] / "service/api/src/main/proto/seatlog/v1/catalog.proto").read_text()
+        messages = schema[schema.index("message CatalogRequest {") : schema.index("message CatalogRequestBatch")]
+        messages = re.sub(r"oneof command {.*?}", "", messages, flags=re.DOTALL)
+        # Only reads and refusals have the last two, and the feed has neither.
+        expected_names = set(re.findall(r"(\w+) = \d+;", messages)) - {"scanned_events", "retry_after_ms"}
+        self.assertLessEqual(expected_names, {field.name for field in dataclasses.fields(Change)})
 
     def test_every_sale_executes_once_while_the_nearest_replica_is_killed(self) -> None:
         """A second execution would give SEAT_UNAVAILABLE, ALREADY_PURCHASED or CART_EXISTS, and a lost one NOT_HELD."""

@@ -607,6 +607,7 @@ components:
         - LIMIT_GROUP_NOT_FOUND
         - LIMIT_GROUP_IN_USE
         - LIMIT_GROUP_RETIRED
+        - REFUND_DENIED
     SeatCommand:
       x-proto-message: Command
       type: object
@@ -763,6 +764,7 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         channel: {type: string}
         items: {type: array, items: {$ref: "#/components/schemas/CartItem"}}
+        keepsSeatCount: {type: boolean, description: Fail rather than leave a sold cart with fewer seats. A token without the scope refund implies it.}
     Scan:
       x-proto-message: CatalogRequest.Scan
       type: object
@@ -797,7 +799,7 @@ components:
     Cart:
       x-proto-message: CartInfo
       type: object
-      required: [cartId, owner, state, version]
+      required: [cartId, owner, state, version, events]
       properties:
         cartId: {$ref: "#/components/schemas/Id"}
         owner: {$ref: "#/components/schemas/Id"}
@@ -806,6 +808,7 @@ components:
         expiresAtMs: {$ref: "#/components/schemas/TimeMs"}
         items: {type: array, items: {$ref: "#/components/schemas/CartItem"}}
         scannedEvents: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        events: {$ref: "#/components/schemas/CartEvents"}
     Section:
       x-proto-message: SectionInfo
       type: object

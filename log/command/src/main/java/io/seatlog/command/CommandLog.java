@@ -20,6 +20,14 @@ public interface CommandLog {
         return Long.MAX_VALUE;
     }
 
+    /** Returns a cluster version whose commands may be submitted from now on. */
+    default int getClusterVersion() {
+        return getStatus()
+                .metrics()
+                .getOrDefault(Metric.CLUSTER_VERSION, (long) Epoch.FIRST_CLUSTER_VERSION)
+                .intValue();
+    }
+
     /** Returns the time until the next batch closes. Commands that are submitted earlier are answered no sooner. */
     default long getSubmissionSlackMicros() {
         return 0;

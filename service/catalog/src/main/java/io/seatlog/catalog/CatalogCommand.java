@@ -131,7 +131,7 @@ public sealed interface CatalogCommand {
         }
     }
 
-    /** Afterwards only releases and refunds succeed in this event. */
+    /** Afterwards only releases, refunds and exchanges that drop its items succeed in this event. */
     record CancelEvent(long eventId, long version) implements EventCommand {
         public CancelEvent {
             Checks.checkId("eventId", eventId);
@@ -318,14 +318,30 @@ public sealed interface CatalogCommand {
      * Replaces the items of a held or sold cart that are neither scanned nor archived. The new items may use their seats.
      *
      * @param events the cart's events before the exchange
+     * @param keepsSeatCount fails rather than leave a sold cart with fewer seats; needs cluster version 2
      */
-    record Exchange(long cartId, long owner, List<Long> events, long version, String channel, List<Item> items)
+    record Exchange(
+            long cartId,
+            long owner,
+            List<Long> events,
+            long version,
+            String channel,
+            List<Item> items,
+            boolean keepsSeatCount)
             implements CartCommand {
         public Exchange {
             events = Checks.checkCartFields(cartId, owner, events, version);
             Checks.checkId("version", version);
             Checks.checkChannel(channel, false);
             items = Checks.checkCartItems(items);
+        }
+
+        public Exchange(long cartId, long owner, List<Long> events, long version, String channel, List<Item> items) {
+            this(cartId, owner, events, version, channel, items, false);
+        }
+
+        public Exchange withKeepsSeatCount(boolean value) {
+            return value == keepsSeatCount ? this : new Exchange(cartId, owner, events, version, channel, items, value);
         }
 
         @Override

@@ -16,7 +16,7 @@ public enum CatalogStatus {
     ALREADY_REFUNDED,
     /** The event was already scanned for this cart, or all the cart's remaining events were. */
     ALREADY_SCANNED,
-    /** An allocation in an event that is not open, or any command but a release or refund in a cancelled event. */
+    /** An allocation in an event that is not open, or any command but a release, refund or exchange in a cancelled event. */
     NOT_ON_SALE,
     LIMIT_EXCEEDED,
     VERSION_MISMATCH,
@@ -53,5 +53,7 @@ public enum CatalogStatus {
     LIMIT_GROUP_NOT_FOUND,
     /** The limit group has an event that is not archived. */
     LIMIT_GROUP_IN_USE,
-    LIMIT_GROUP_RETIRED
+    LIMIT_GROUP_RETIRED,
+    /** An exchange with {@code keepsSeatCount} would leave a sold cart with fewer seats. */
+    REFUND_DENIED
 }

@@ -50,7 +50,17 @@ public interface CatalogView {
      */
     record SectionMap(SectionSummary summary, byte[] states, long validUntilMs) {}
 
-    /** The fields are those of a {@link CatalogResult.CartResult} after a read. */
+    /**
+     * The other fields are those of a {@link CatalogResult.CartResult} after a read.
+     *
+     * @param events all that a command must name, also the archived ones
+     */
     record CartSummary(
-            long cartId, CartState state, long version, long expiresAtMs, List<Item> items, List<Long> scannedEvents) {}
+            long cartId,
+            CartState state,
+            long version,
+            long expiresAtMs,
+            List<Item> items,
+            List<Long> scannedEvents,
+            List<Long> events) {}
 }

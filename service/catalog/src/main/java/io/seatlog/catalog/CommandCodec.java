@@ -43,6 +43,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommandCodec {
     static final int CATALOG_FLAG = 0x80;
+
+    /** An optional last byte of an exchange. */
+    private static final int KEEPS_SEAT_COUNT = 1;
+
     private static final CatalogOperation[] OPERATIONS = CatalogOperation.values();
 
     private CommandCodec() {}
@@ -106,6 +110,9 @@ public final class CommandCodec {
             case Exchange exchange -> {
                 writeChannel(payload, exchange.channel());
                 writeItems(payload, exchange.items());
+                if (exchange.keepsSeatCount()) {
+                    payload.writeByte(KEEPS_SEAT_COUNT);
+                }
             }
             case Scan scan -> payload.writeVarint(scan.event());
             case Release _, Purchase _, Refund _, ReadCart _ -> {}
@@ -207,10 +214,26 @@ public final class CommandCodec {
             case PURCHASE -> new Purchase(cartId, owner, events, version);
             case REFUND -> new Refund(cartId, owner, events, version);
             case TRANSFER -> new Transfer(cartId, owner, events, version, input.readVarint());
-            case EXCHANGE -> new Exchange(cartId, owner, events, version, readChannel(input), readItems(input));
+            case EXCHANGE ->
+                new Exchange(
+                        cartId,
+                        owner,
+                        events,
+                        version,
+                        readChannel(input),
+                        readItems(input),
+                        readKeepsSeatCount(input));
             case SCAN -> new Scan(cartId, owner, events, version, input.readVarint());
             default -> throw new IllegalStateException("operation " + operation + " changes no cart");
         };
+    }
+
+    private static boolean readKeepsSeatCount(ByteReader input) {
+        if (input.getRemaining() == 0) {
+            return false;
+        }
+        Checks.checkRange("keepsSeatCount", input.readByte(), KEEPS_SEAT_COUNT, KEEPS_SEAT_COUNT);
+        return true;
     }
 
     private static CreateEvent readCreateEvent(long eventId, ByteReader input) {

@@ -45,6 +45,15 @@ public record Item(long event, int section, int firstSeat, int count) {
         return firstSeat != NO_SEAT;
     }
 
+    /** Returns whether {@code other} names some of these seats, or at most this quantity without seats. */
+    public boolean contains(Item other) {
+        return event == other.event
+                && section == other.section
+                && hasSeats() == other.hasSeats()
+                && firstSeat <= other.firstSeat
+                && other.firstSeat + other.count <= firstSeat + count;
+    }
+
     /** Returns whether both items name a common seat. */
     public boolean overlaps(Item other) {
         return event == other.event

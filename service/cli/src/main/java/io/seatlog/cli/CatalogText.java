@@ -89,6 +89,11 @@ final class CatalogText {
         if (cart.getItemsCount() > 0) {
             text.add("items " + formatItems(cart.getItemsList()));
         }
+        List<Long> itemEvents =
+                cart.getItemsList().stream().map(CartItem::getEvent).toList();
+        if (!itemEvents.containsAll(cart.getEventsList())) {
+            text.add("events " + cart.getEventsList());
+        }
         if (cart.getScannedEventsCount() > 0) {
             text.add("scanned for " + cart.getScannedEventsList());
         }

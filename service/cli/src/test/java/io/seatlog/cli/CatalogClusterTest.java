@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seatlog.api.CartInfo;
 import io.seatlog.api.CartItem;
+import io.seatlog.api.CatalogRequest;
 import io.seatlog.api.CatalogResponse;
 import io.seatlog.api.EventInfo;
 import io.seatlog.api.SectionInfo;
@@ -94,6 +95,28 @@ class CatalogClusterTest {
                         () -> client.holdCart(2, 42, TTL, selectBest(1, 0, 0)).join())
                 .hasRootCauseExactlyInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining("items[0].count is 0");
+    }
+
+    @Test
+    void cartAsReadSufficesForCommandsAfterOneOfItsEventsIsArchived() throws Exception {
+        requireSuccess(client.createEvent(5, createGeneralSection(10)));
+        requireSuccess(client.createEvent(6, createGeneralSection(10)));
+        CartRef held = requireSuccess(client.holdCart(5, 55, TTL, selectBest(5, 0, 1), selectBest(6, 0, 1)))
+                .getCart();
+        CartRef sold = requireSuccess(client.purchaseCart(held)).getCart();
+        requireSuccess(client.archiveEvent(5, 0));
+        cluster.waitForCurrentSeatMap(0);
+
+        CartRef listed = CartRef.fromInfo(client.listCarts(55, 0).join().getCarts(0));
+        assertThat(listed).isEqualTo(sold);
+        assertThat(CartRef.fromInfo(client.getCart(listed).join())).isEqualTo(sold);
+        var read =
+                CatalogRequest.ReadCart.newBuilder().setCartId(5).setOwner(55).addAllEvents(listed.events());
+        assertThat(requireSuccess(client.submit(
+                                CatalogRequest.newBuilder().setReadCart(read).build()))
+                        .getCart())
+                .isEqualTo(sold);
+        requireSuccess(client.scanCart(listed, 6));
     }
 
     @Test

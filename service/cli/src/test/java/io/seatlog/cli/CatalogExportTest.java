@@ -78,19 +78,19 @@ class CatalogExportTest {
     @Test
     void backupAndStoppedReplicaGiveAllEventsAndCarts() {
         String expected = IMPORT_HEADER + """
-                ,version,expires_at_ms,scanned,blocked
-                1,0,SEATED,40,20,,OPEN,,30,6,,,,,2,,,
-                1,1,GENERAL,50,,,OPEN,,30,6,,,,,2,,,
-                2,0,SEATED,5,,2 3,CLOSED,2131-03-01T09:00:00Z,30,6,,,,,2,,,
-                3,0,GENERAL,5,,,CANCELLED,,,,,,,,3,,,
-                4,0,SEATED,8,4,,OPEN,,,,,,,,3,,,2
-                5,,,,,,ARCHIVED,,,,,,,,2,,,
-                1,1,,,,,SOLD,,,,12,42,,3,3,,true,
-                3,0,,,,,REFUNDED,,,,12,42,,1,3,,false,
-                1,0,,,,,HELD,,,,14,42,0,2,1,%d,false,
-                1,0,,,,,SOLD,,,,11,43,20,2,1,,false,
-                2,0,,,,,SOLD,,,,11,43,0,1,1,,false,
-                1,0,,,,,SOLD,,,,13,9223372036854775807,5,1,2,,false,
+                ,version,expires_at_ms,scanned,blocked,events
+                1,0,SEATED,40,20,,OPEN,,30,6,,,,,2,,,,
+                1,1,GENERAL,50,,,OPEN,,30,6,,,,,2,,,,
+                2,0,SEATED,5,,2 3,CLOSED,2131-03-01T09:00:00Z,30,6,,,,,2,,,,
+                3,0,GENERAL,5,,,CANCELLED,,,,,,,,3,,,,
+                4,0,SEATED,8,4,,OPEN,,,,,,,,3,,,2,
+                5,,,,,,ARCHIVED,,,,,,,,2,,,,
+                1,1,,,,,SOLD,,,,12,42,,3,3,,true,,1 3
+                3,0,,,,,REFUNDED,,,,12,42,,1,3,,false,,1 3
+                1,0,,,,,HELD,,,,14,42,0,2,1,%d,false,,1
+                1,0,,,,,SOLD,,,,11,43,20,2,1,,false,,1 2
+                2,0,,,,,SOLD,,,,11,43,0,1,1,,false,,1 2
+                1,0,,,,,SOLD,,,,13,9223372036854775807,5,1,2,,false,,1
                 """.formatted(expiresAtMs);
 
         assertThat(runCommand("export-backup", backupFile, "--content", "catalog")

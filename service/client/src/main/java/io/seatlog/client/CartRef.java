@@ -18,10 +18,13 @@ public record CartRef(long cartId, long owner, List<Long> events, long version) 
 
     /** Refers to a cart as a read has found it. */
     public static CartRef fromInfo(CartInfo cart) {
-        return new CartRef(
-                cart.getCartId(),
-                cart.getOwner(),
-                cart.getItemsList().stream().map(CartItem::getEvent).distinct().toList(),
-                cart.getVersion());
+        // A replica of release 0.5.0 sends no events.
+        List<Long> events = cart.getEventsCount() > 0
+                ? cart.getEventsList()
+                : cart.getItemsList().stream()
+                        .map(CartItem::getEvent)
+                        .distinct()
+                        .toList();
+        return new CartRef(cart.getCartId(), cart.getOwner(), events, cart.getVersion());
     }
 }

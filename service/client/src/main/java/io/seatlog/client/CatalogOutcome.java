@@ -84,7 +84,7 @@ public sealed interface CatalogOutcome {
                 }
                 case READ_CART -> {
                     CatalogRequest.ReadCart cart = request.getReadCart();
-                    yield createRef(cart.getCartId(), cart.getOwner(), List.of());
+                    yield createRef(cart.getCartId(), cart.getOwner(), cart.getEventsList());
                 }
                 default ->
                     throw new IllegalStateException(

@@ -85,7 +85,8 @@ public final class RequestMapper {
                         fields.getEventsList(),
                         fields.getVersion(),
                         fields.getChannel(),
-                        toItems(fields.getItemsList()));
+                        toItems(fields.getItemsList()),
+                        fields.getKeepsSeatCount());
             }
             case SCAN -> {
                 var fields = request.getScan();
@@ -182,14 +183,16 @@ public final class RequestMapper {
                         .addAllEvents(fields.events())
                         .setVersion(fields.version())
                         .setNewOwner(fields.newOwner()));
-            case Exchange fields ->
-                request.setExchange(CatalogRequest.Exchange.newBuilder()
+            case Exchange fields -> {
+                var exchange = CatalogRequest.Exchange.newBuilder()
                         .setCartId(fields.cartId())
                         .setOwner(fields.owner())
                         .addAllEvents(fields.events())
                         .setVersion(fields.version())
                         .setChannel(fields.channel())
-                        .addAllItems(toMessages(fields.items())));
+                        .addAllItems(toMessages(fields.items()));
+                request.setExchange(fields.keepsSeatCount() ? exchange.setKeepsSeatCount(true) : exchange);
+            }
             case Scan fields ->
                 request.setScan(CatalogRequest.Scan.newBuilder()
                         .setCartId(fields.cartId())

@@ -14,6 +14,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.ResultsBuilder;
+import io.seatlog.server.Release;
 import io.seatlog.server.SupervisedScheduler;
 import java.io.IOException;
 import java.time.Duration;
@@ -144,6 +145,12 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
     @Override
     public long getCredits() {
         return Math.max(0, MAX_PENDING_BYTES - pendingBytes.get()) / HEAP_BYTES_PER_COMMAND;
+    }
+
+    /** The voter encodes each command again, for its own version. */
+    @Override
+    public int getClusterVersion() {
+        return Release.getMaxClusterVersion();
     }
 
     @Override

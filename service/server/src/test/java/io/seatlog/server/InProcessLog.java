@@ -16,7 +16,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** A log without replication: the real applier and inventory, with controllable outcomes and timing. */
-final class InProcessLog implements CommandLog {
+public final class InProcessLog implements CommandLog {
     static final int SEAT_COUNT = 100_000;
     static final long EXECUTION_LAG_MICROS = 200_000;
 

@@ -55,16 +55,16 @@ public final class CatalogLedger {
     private final Map<Long, List<Ticket>> ticketsByEvent = new TreeMap<>();
     private final Map<Long, List<Ticket>> ticketsByChargedOwner = new HashMap<>();
 
-    private boolean allowsDuplicateIds = true;
+    private boolean isFirstVersion = true;
 
     /** From version 2 on, no new cart may have the ID of one with a sold item in an unarchived event. */
     public void setClusterVersion(int version) {
-        allowsDuplicateIds = version == Epoch.FIRST_CLUSTER_VERSION;
+        isFirstVersion = version == Epoch.FIRST_CLUSTER_VERSION;
     }
 
     private void checkNewCartId(long cartId) {
         check(
-                allowsDuplicateIds
+                isFirstVersion
                         || ticketsByEvent.values().stream()
                                 .flatMap(List::stream)
                                 .noneMatch(ticket -> ticket.cartId == cartId && ticket.deadlineMs == SOLD),
@@ -92,7 +92,7 @@ public final class CatalogLedger {
                     SoldCart cart = importCarts.carts().get(index);
                     if (((ImportResult) result).statuses().get(index) == CatalogStatus.OK) {
                         checkNewCartId(cart.cartId());
-                        addTickets(cart.cartId(), cart.owner(), cart.items(), SOLD, success.timeMs());
+                        addTickets(cart.cartId(), cart.owner(), cart.items(), SOLD, success.timeMs(), List.of());
                     }
                 }
             }
@@ -122,9 +122,18 @@ public final class CatalogLedger {
         switch (command) {
             case Hold hold -> {
                 checkNewCartId(hold.cartId());
-                addAllocation(command, hold.items(), result, deadlineMs);
+                addAllocation(command, hold.items(), result, deadlineMs, List.of());
             }
-            case CatalogCommand.Exchange exchange -> addAllocation(command, exchange.items(), result, deadlineMs);
+            case CatalogCommand.Exchange exchange ->
+                addAllocation(
+                        command,
+                        exchange.items(),
+                        result,
+                        deadlineMs,
+                        freedTickets.stream()
+                                .filter(ticket -> ticket.isTransferred && !isFirstVersion)
+                                .map(ticket -> ticket.item)
+                                .toList());
             default -> {
                 for (Ticket ticket : findTickets(command, result.items(), result.timeMs())) {
                     check(deadlineMs >= ticket.deadlineMs, "%s shortened a hold: %s", command, result);
@@ -156,7 +165,12 @@ public final class CatalogLedger {
         }
     }
 
-    private void addAllocation(CartCommand command, List<Item> requested, CartResult result, long deadlineMs) {
+    private void addAllocation(
+            CartCommand command,
+            List<Item> requested,
+            CartResult result,
+            long deadlineMs,
+            List<Item> transferredItems) {
         boolean isComplete = requested.size() == result.items().size();
         for (int index = 0; isComplete && index < requested.size(); index++) {
             Item expected = requested.get(index);
@@ -165,7 +179,7 @@ public final class CatalogLedger {
                     expected.hasSeats() ? actual : Item.ofCount(actual.event(), actual.section(), actual.count()));
         }
         check(isComplete, "%s allocated only a part of its cart, or other items: %s", command, result);
-        addTickets(command.cartId(), command.owner(), result.items(), deadlineMs, result.timeMs());
+        addTickets(command.cartId(), command.owner(), result.items(), deadlineMs, result.timeMs(), transferredItems);
     }
 
     private List<Ticket> getTickets(long eventId) {
@@ -188,7 +202,9 @@ public final class CatalogLedger {
         return found;
     }
 
-    private void addTickets(long cartId, long owner, List<Item> items, long deadlineMs, long timeMs) {
+    /** @param transferredItems what an exchange may have kept without a charge to {@code owner} */
+    private void addTickets(
+            long cartId, long owner, List<Item> items, long deadlineMs, long timeMs, List<Item> transferredItems) {
         List<Ticket> chargedTickets = ticketsByChargedOwner.computeIfAbsent(owner, _ -> new ArrayList<>());
         for (Item item : items) {
             List<Ticket> tickets = getTickets(item.event());
@@ -207,7 +223,8 @@ public final class CatalogLedger {
             CreateEvent event = getDefinition(item);
             check(takenCount <= event.sections().get(item.section()).capacity(), "%s oversells its section", item);
             tickets.add(newTicket);
-            if (event.ticketLimit() > 0) {
+            newTicket.isTransferred = transferredItems.stream().anyMatch(transferred -> transferred.contains(item));
+            if (event.ticketLimit() > 0 && !newTicket.isTransferred) {
                 chargedTickets.add(newTicket);
                 checkLimit(owner, event, timeMs);
             }

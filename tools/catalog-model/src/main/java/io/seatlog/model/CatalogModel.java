@@ -333,7 +333,9 @@ public final class CatalogModel {
         }
         boolean needsSale = !(command instanceof ReadCart || command instanceof Release || command instanceof Refund);
         for (Line line : cart.lines) {
-            boolean isCancelled = line.isActive() && line.event.state == EventState.CANCELLED;
+            boolean isCancelled = line.isActive()
+                    && line.event.state == EventState.CANCELLED
+                    && (events.isFirstVersion || !(command instanceof Exchange));
             if (needsSale && (isCancelled || (line.event.isArchived() && !cart.wasSold()))) {
                 throw new Rejection(CatalogStatus.NOT_ON_SALE, line.event, nowMs);
             }
@@ -396,6 +398,9 @@ public final class CatalogModel {
             case Transfer transfer -> {
                 cart.owner = transfer.newOwner();
                 cart.lines.forEach(line -> line.isCharged = false);
+                if (!events.isFirstVersion) {
+                    return readCart(cart).items();
+                }
             }
             case Scan scan -> {
                 List<Line> lines = cart.lines.stream()
@@ -447,6 +452,11 @@ public final class CatalogModel {
                                 + Item.listEvents(exchange.items()).size()
                         > CatalogLimits.MAX_CART_EVENTS) {
             throw new Rejection(CatalogStatus.CART_TOO_LARGE);
+        }
+        if (exchange.keepsSeatCount()
+                && cart.wasSold()
+                && countSeats(exchange.items()) < countSeats(cart.listActiveItems())) {
+            throw new Rejection(CatalogStatus.REFUND_DENIED);
         }
         List<Line> newLines = allocator.replaceLines(cart, exchange.items(), exchange.channel(), nowMs, false);
         lines.addAll(newLines);

@@ -6,10 +6,12 @@ import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import io.seatlog.model.ModelCart.Line;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Allocates the items of a hold, an exchange or an import in the model. */
 final class ModelAllocator {
@@ -23,6 +25,46 @@ final class ModelAllocator {
 
     /** Frees the cart's active lines, and returns the new ones; or changes nothing. The cart keeps its lines. */
     List<Line> replaceLines(ModelCart cart, List<Item> items, String channel, long nowMs, boolean isImport) {
+        try {
+            return replaceLines(cart, items, Map.of(), channel, nowMs, isImport);
+        } catch (Rejection rejection) {
+            if (events.isFirstVersion || cart.lines.isEmpty()) {
+                throw rejection;
+            }
+            return replaceLines(cart, items, findKeptLines(cart, items), channel, nowMs, isImport);
+        }
+    }
+
+    /** Returns the items that are part of the cart already, by index. */
+    private static Map<Integer, Line> findKeptLines(ModelCart cart, List<Item> items) {
+        Map<Integer, Line> keptLines = new HashMap<>();
+        Map<Line, Integer> usedCounts = new HashMap<>();
+        for (int index = 0; index < items.size(); index++) {
+            Item item = items.get(index);
+            for (Line line : cart.lines) {
+                int usedCount = usedCounts.getOrDefault(line, 0) + item.count();
+                if (line.isActive()
+                        && line.event.state != EventState.CANCELLED
+                        && line.item.contains(item)
+                        && usedCount <= line.item.count()) {
+                    usedCounts.put(line, usedCount);
+                    var keptLine = new Line(line.event, item, line.channel);
+                    keptLine.isCharged = line.isCharged;
+                    keptLines.put(index, keptLine);
+                    break;
+                }
+            }
+        }
+        return keptLines;
+    }
+
+    private List<Line> replaceLines(
+            ModelCart cart,
+            List<Item> items,
+            Map<Integer, Line> keptLines,
+            String channel,
+            long nowMs,
+            boolean isImport) {
         List<Line> oldLines = cart.lines.isEmpty()
                 ? List.of()
                 : cart.lines.stream().filter(Line::isActive).toList();
@@ -33,16 +75,18 @@ final class ModelAllocator {
             }
         }
         for (int index = 0; index < items.size(); index++) {
-            ModelEvent event = checkItem(cart, items.get(index), index, nowMs, isImport);
-            if (event.group != 0) {
+            Line keptLine = keptLines.get(index);
+            ModelEvent event =
+                    keptLine != null ? keptLine.event : checkItem(cart, items.get(index), index, nowMs, isImport);
+            if (event.group != 0 && (keptLine == null || keptLine.isCharged)) {
                 demands.merge(event.group, items.get(index).count(), Integer::sum);
             }
         }
         Map<Long, Integer> allowedCounts =
-                demands.isEmpty() ? Map.of() : checkLimits(cart.owner, items, demands, nowMs);
+                demands.isEmpty() ? Map.of() : checkLimits(cart.owner, items, keptLines.keySet(), demands, nowMs);
         oldLines.forEach(line -> line.setFree(true));
         try {
-            List<Line> lines = takeSeats(items, channel);
+            List<Line> lines = takeSeats(items, keptLines, channel);
             allowedCounts.forEach((group, count) -> limits.creditHolds(cart.owner, group, count));
             return lines;
         } catch (Rejection rejection) {
@@ -68,12 +112,13 @@ final class ModelAllocator {
     }
 
     /** Returns how many seats the owner may have before the command, per group of the new items. */
-    private Map<Long, Integer> checkLimits(long owner, List<Item> items, Map<Long, Integer> demands, long nowMs) {
+    private Map<Long, Integer> checkLimits(
+            long owner, List<Item> items, Set<Integer> keptIndexes, Map<Long, Integer> demands, long nowMs) {
         Map<Long, Integer> allowedCounts = new LinkedHashMap<>(2);
         demands.forEach((group, demand) -> {
             for (int index = 0; index < items.size(); index++) {
                 ModelEvent event = events.getEvent(items.get(index).event());
-                if (event.group == group) {
+                if (event.group == group && !keptIndexes.contains(index)) {
                     if (limits.countSeats(owner, group, nowMs) + demand > event.ticketLimit) {
                         throw new Rejection(CatalogStatus.LIMIT_EXCEEDED, items.get(index), index);
                     }
@@ -84,12 +129,16 @@ final class ModelAllocator {
         return allowedCounts;
     }
 
-    private List<Line> takeSeats(List<Item> items, String channel) {
+    private List<Line> takeSeats(List<Item> items, Map<Integer, Line> keptLines, String channel) {
         Line[] lines = new Line[items.size()];
+        keptLines.forEach((index, line) -> {
+            lines[index] = line;
+            line.setFree(false);
+        });
         for (boolean isNamed : new boolean[] {true, false}) {
             for (int index = 0; index < items.size(); index++) {
                 Item item = items.get(index);
-                if (item.hasSeats() != isNamed) {
+                if (item.hasSeats() != isNamed || lines[index] != null) {
                     continue;
                 }
                 ModelEvent event = events.getEvent(item.event());

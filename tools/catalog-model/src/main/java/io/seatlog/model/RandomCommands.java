@@ -50,7 +50,8 @@ public final class RandomCommands {
     private static final int RECENT_COUNT = 12;
     private static final int MAX_HISTORY_SIZE = 200;
 
-    private record KnownCart(long cartId, long owner, List<Long> events, long version, CartState state) {}
+    private record KnownCart(
+            long cartId, long owner, List<Long> events, long version, CartState state, List<Item> items) {}
 
     private final RandomGenerator random;
     private final int streamIndex;
@@ -59,6 +60,7 @@ public final class RandomCommands {
     private final long maxTtlMs;
     private final List<KnownCart> carts = new ArrayList<>();
     private final List<CatalogCommand> history = new ArrayList<>();
+    private boolean hasPartialExchanges;
     private int ownerCount;
     private long lastEventId;
     private long lastCartId;
@@ -79,6 +81,12 @@ public final class RandomCommands {
 
     RandomCommands withOwnerCount(int count) {
         ownerCount = count;
+        return this;
+    }
+
+    /** Also draws exchanges that keep some of a cart's items, and ones with {@link Exchange#keepsSeatCount}. */
+    public RandomCommands withPartialExchanges() {
+        hasPartialExchanges = true;
         return this;
     }
 
@@ -120,12 +128,14 @@ public final class RandomCommands {
             long owner = command instanceof Transfer transfer ? transfer.newOwner() : change.owner();
             carts.removeIf(known -> known.cartId() == change.cartId());
             if (cart.state() == CartState.HELD || cart.state() == CartState.SOLD || isDrawn(20)) {
-                carts.add(new KnownCart(change.cartId(), owner, List.copyOf(events), cart.version(), cart.state()));
+                carts.add(new KnownCart(
+                        change.cartId(), owner, List.copyOf(events), cart.version(), cart.state(), cart.items()));
             }
         } else if (command instanceof ImportCarts importCarts && result instanceof ImportResult imported) {
             SoldCart cart = importCarts.carts().getFirst();
             if (imported.statuses().getFirst() == CatalogStatus.OK) {
-                carts.add(new KnownCart(cart.cartId(), cart.owner(), Item.listEvents(cart.items()), 1, CartState.SOLD));
+                carts.add(new KnownCart(
+                        cart.cartId(), cart.owner(), Item.listEvents(cart.items()), 1, CartState.SOLD, cart.items()));
             }
         }
         if (carts.size() > MAX_HISTORY_SIZE) {
@@ -234,6 +244,27 @@ public final class RandomCommands {
         return items;
     }
 
+    /** Returns parts of {@code oldItems}, {@code newItems}, or both. */
+    private List<Item> mixItems(List<Item> oldItems, List<Item> newItems) {
+        List<Item> items = new ArrayList<>();
+        for (Item item : oldItems) {
+            int skippedCount = isDrawn(70) ? 0 : random.nextInt(item.count());
+            if (isDrawn(60)) {
+                items.add(new Item(
+                        item.event(),
+                        item.section(),
+                        item.firstSeat() + (item.hasSeats() ? skippedCount : 0),
+                        item.count() - skippedCount));
+            }
+        }
+        if (items.isEmpty() || (items.size() < 10 && isDrawn(40))) {
+            newItems.stream()
+                    .filter(item -> oldItems.stream().noneMatch(item::overlaps))
+                    .forEach(items::add);
+        }
+        return items.isEmpty() ? newItems : items;
+    }
+
     private CartCommand drawCartCommand() {
         KnownCart cart = carts.get(
                 carts.size() - 1 - random.nextInt(isDrawn(85) ? Math.min(RECENT_COUNT, carts.size()) : carts.size()));
@@ -247,7 +278,11 @@ public final class RandomCommands {
             return new ReadCart(cartId, owner, events);
         }
         if (percent < 28) {
-            return new Exchange(cartId, owner, events, version, drawOptionalChannel(), drawItems(0, 25));
+            String channel = drawOptionalChannel();
+            List<Item> items = drawItems(0, 25);
+            return hasPartialExchanges
+                    ? new Exchange(cartId, owner, events, version, channel, mixItems(cart.items(), items), isDrawn(20))
+                    : new Exchange(cartId, owner, events, version, channel, items);
         }
         if ((cart.state() == CartState.HELD) != isDrawn(10)) {
             return percent < 43

@@ -156,6 +156,7 @@ class CatalogPropertyTest {
             var reader = new Catalog(RandomCommands.CATALOG_SEATS);
             reader.setClusterVersion(Epoch.FIRST_CLUSTER_VERSION + (int) (seed / 4 % 2));
             var ledger = new CatalogLedger();
+            ledger.setClusterVersion(clusterVersion);
             long latestMs = 0;
             for (Step step : reorderSteps(drawHistory(seed), new SplittableRandom(seed))) {
                 if (step.result() instanceof CatalogResult.Success success
@@ -188,7 +189,7 @@ class CatalogPropertyTest {
     private List<Step> drawHistory(long seed) {
         var random = new SplittableRandom(seed);
         long stepMs = new long[] {5, 100, 3_000, 1_000_000}[(int) (seed % 4)];
-        var commands = new RandomCommands(random, stepMs * random.nextInt(10, 80));
+        var commands = new RandomCommands(random, stepMs * random.nextInt(10, 80)).withPartialExchanges();
         var model = new CatalogModel(RandomCommands.CATALOG_SEATS);
         model.setClusterVersion(clusterVersion);
         List<Step> steps = new ArrayList<>();

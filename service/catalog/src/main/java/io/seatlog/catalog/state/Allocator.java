@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the new items of a hold, an exchange or an import, and takes their seats, all or none. */
 final class Allocator {
-    private static final long UNALLOCATED = 0;
+    static final long UNALLOCATED = 0;
 
     private final CatalogTables tables;
     private final TicketLimits limits;
@@ -37,11 +37,20 @@ final class Allocator {
      * subtracted what the command frees.
      *
      * @param oldCart the cart before an exchange
+     * @param keptItems by reference: what an exchange keeps and so needs no check, or {@link #UNALLOCATED}
      */
     @Nullable
-    Failure checkItems(NamedEvents named, CartRequest request, @Nullable Cart oldCart, boolean isImport) {
+    Failure checkItems(
+            NamedEvents named,
+            CartRequest request,
+            @Nullable Cart oldCart,
+            long @Nullable [] keptItems,
+            boolean isImport) {
         long nowMs = named.getTimeMs();
         for (int item = request.getItemStart(); item < request.getReferenceCount(); item++) {
+            if (isKept(keptItems, item)) {
+                continue;
+            }
             Event event = named.getEvent(request.getEventId(item));
             EventState state = event.getState(nowMs);
             if (state != EventState.OPEN && !(isImport && state == EventState.CLOSED)) {
@@ -62,20 +71,26 @@ final class Allocator {
         }
         int exceededGroup = limits.findExceededGroup(request.getOwner(), nowMs);
         for (int item = request.getItemStart(); exceededGroup != 0 && item < request.getReferenceCount(); item++) {
-            if (named.getEvent(request.getEventId(item)).getGroupSlot() == exceededGroup) {
+            if (!isKept(keptItems, item)
+                    && named.getEvent(request.getEventId(item)).getGroupSlot() == exceededGroup) {
                 return blameItem(CatalogStatus.LIMIT_EXCEEDED, request, item);
             }
         }
         return null;
     }
 
+    private static boolean isKept(long @Nullable [] keptItems, int reference) {
+        return keptItems != null && keptItems[reference] != UNALLOCATED;
+    }
+
     /** Takes the seats of checked items, and appends them to the cart. After a failure, both are as before. */
     @Nullable
-    Failure allocateItems(NamedEvents named, CartRequest request, String channel, Cart cart) {
+    Failure allocateItems(
+            NamedEvents named, CartRequest request, String channel, long @Nullable [] keptItems, Cart cart) {
         int firstItem = request.getItemStart();
         int itemCount = request.getReferenceCount() - firstItem;
-        if (itemCount > 1) {
-            return allocateSeveralItems(named, request, channel, cart);
+        if (itemCount > 1 || keptItems != null) {
+            return allocateSeveralItems(named, request, channel, keptItems, cart);
         }
         cart.items[cart.itemCount] = takeSeats(named, request, firstItem, channel, cart.wasSold());
         if (cart.items[cart.itemCount] == UNALLOCATED) {
@@ -85,14 +100,21 @@ final class Allocator {
         return null;
     }
 
-    private @Nullable Failure allocateSeveralItems(NamedEvents named, CartRequest request, String channel, Cart cart) {
+    private @Nullable Failure allocateSeveralItems(
+            NamedEvents named, CartRequest request, String channel, long @Nullable [] keptItems, Cart cart) {
         int shift = cart.itemCount - request.getItemStart();
         int end = shift + request.getReferenceCount();
         Arrays.fill(cart.items, cart.itemCount, end, UNALLOCATED);
+        for (int item = request.getItemStart(); keptItems != null && item < keptItems.length; item++) {
+            if (isKept(keptItems, item)) {
+                cart.items[shift + item] = keptItems[item];
+                tables.accessEvent(keptItems[item]).getSeats().takeItem(keptItems[item], cart.wasSold());
+            }
+        }
         // Named seats go first, so that a best available run cannot take them.
         for (int pass = 0; pass < 2; pass++) {
             for (int item = request.getItemStart(); item < request.getReferenceCount(); item++) {
-                if ((request.getFirstSeat(item) != Item.NO_SEAT) == (pass == 0)) {
+                if (!isKept(keptItems, item) && (request.getFirstSeat(item) != Item.NO_SEAT) == (pass == 0)) {
                     cart.items[shift + item] = takeSeats(named, request, item, channel, cart.wasSold());
                     if (cart.items[shift + item] == UNALLOCATED) {
                         undoAllocations(cart, end);

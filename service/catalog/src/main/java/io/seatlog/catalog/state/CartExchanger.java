@@ -5,6 +5,8 @@ import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogResult.CartResult;
 import io.seatlog.catalog.CatalogResult.Failure;
 import io.seatlog.catalog.CatalogStatus;
+import io.seatlog.catalog.EventState;
+import io.seatlog.catalog.Item;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,22 +31,26 @@ final class CartExchanger {
     }
 
     CatalogResult exchangeItems(CartRequest request, String channel, NamedEvents named, Cart oldCart) {
-        keepInactiveItems(oldCart);
-        int keptCount = newCart.itemCount;
-        Failure failure = keptCount == 0 ? null : checkAgainstKeptItems(request, named);
-        failure = failure != null ? failure : allocator.checkItems(named, request, oldCart, false);
+        copyInactiveItems(oldCart);
+        int inactiveCount = newCart.itemCount;
+        Failure failure = inactiveCount == 0 ? null : checkAgainstInactiveItems(request, named);
         if (failure != null) {
             return failure;
         }
-        changeActiveSeats(oldCart, false);
-        failure = allocator.allocateItems(named, request, channel, newCart);
+        if (request.keepsSeatCount() && oldCart.wasSold() && hasFewerSeats(request, oldCart)) {
+            return new Failure(CatalogStatus.REFUND_DENIED);
+        }
+        // Keeping is only the fallback, since it moves no charge and no general admission; see ClusterVersions.
+        failure = replaceSeats(request, channel, named, oldCart, null);
+        if (failure != null && !ClusterVersions.hasFirstVersionRules(tables)) {
+            failure = replaceSeats(request, channel, named, oldCart, findKeptItems(request, named, oldCart));
+        }
         if (failure != null) {
-            changeActiveSeats(oldCart, true);
             return failure;
         }
         limits.creditExpiredHolds(oldCart.owner, named.getTimeMs());
         if (oldCart.wasSold()) {
-            moveCharges(oldCart, keptCount);
+            moveCharges(oldCart, inactiveCount);
         }
         moveBetweenEvents(named, oldCart);
         newCart.raiseVersion();
@@ -54,28 +60,95 @@ final class CartExchanger {
                 newCart.state,
                 newCart.version,
                 newCart.deadlineMs,
-                CartItems.listItems(tables.events, newCart, keptCount, false),
+                CartItems.listItems(tables.events, newCart, inactiveCount, false),
                 CartItems.listItems(tables.events, oldCart, 0, false),
                 List.of());
     }
 
-    /** Starts the new cart, and the demand with a credit for the other items. */
-    private void keepInactiveItems(Cart oldCart) {
+    /** Starts the new cart. */
+    private void copyInactiveItems(Cart oldCart) {
         tables.carts.store.loadCart(oldCart.slot, newCart);
         newCart.itemCount = 0;
-        limits.clearDemand();
         for (int index = 0; index < oldCart.itemCount; index++) {
-            long item = oldCart.items[index];
-            Event event = tables.accessEvent(item);
-            if (!CartItems.isActive(oldCart, item, event)) {
-                newCart.items[newCart.itemCount++] = item;
-            } else if (PackedItem.hasFlag(item, PackedItem.CHARGED)) {
-                limits.addDemand(event, -PackedItem.getCount(item));
+            if (!isActive(oldCart, oldCart.items[index])) {
+                newCart.items[newCart.itemCount++] = oldCart.items[index];
             }
         }
     }
 
-    private @Nullable Failure checkAgainstKeptItems(CartRequest request, NamedEvents named) {
+    private boolean isActive(Cart cart, long item) {
+        return CartItems.isActive(cart, item, tables.accessEvent(item));
+    }
+
+    private boolean hasFewerSeats(CartRequest request, Cart oldCart) {
+        int difference = 0;
+        for (int item = request.getItemStart(); item < request.getReferenceCount(); item++) {
+            difference += request.getSeatCount(item);
+        }
+        for (int index = 0; index < oldCart.itemCount; index++) {
+            difference -= isActive(oldCart, oldCart.items[index]) ? PackedItem.getCount(oldCart.items[index]) : 0;
+        }
+        return difference < 0;
+    }
+
+    /** Frees the active items and appends the requested ones to the new cart, or changes nothing. */
+    private @Nullable Failure replaceSeats(
+            CartRequest request, String channel, NamedEvents named, Cart oldCart, long @Nullable [] keptItems) {
+        limits.clearDemand();
+        for (int index = 0; index < oldCart.itemCount; index++) {
+            if (isActive(oldCart, oldCart.items[index])) {
+                addDemand(oldCart.items[index], -1);
+            }
+        }
+        for (int item = 0; keptItems != null && item < keptItems.length; item++) {
+            addDemand(keptItems[item], 1);
+        }
+        Failure failure = allocator.checkItems(named, request, oldCart, keptItems, false);
+        if (failure == null) {
+            changeActiveSeats(oldCart, false);
+            failure = allocator.allocateItems(named, request, channel, keptItems, newCart);
+            if (failure != null) {
+                changeActiveSeats(oldCart, true);
+            }
+        }
+        return failure;
+    }
+
+    private void addDemand(long item, int sign) {
+        if (PackedItem.hasFlag(item, PackedItem.CHARGED)) {
+            limits.addDemand(tables.accessEvent(item), sign * PackedItem.getCount(item));
+        }
+    }
+
+    /** Returns, by reference, each requested item that is part of an old one, with that one's pool and charge. */
+    private long[] findKeptItems(CartRequest request, NamedEvents named, Cart oldCart) {
+        long[] keptItems = new long[request.getReferenceCount()];
+        for (int index = 0; index < oldCart.itemCount; index++) {
+            long oldItem = oldCart.items[index];
+            Event event = tables.accessEvent(oldItem);
+            if (!isActive(oldCart, oldItem) || event.getState(named.getTimeMs()) == EventState.CANCELLED) {
+                continue;
+            }
+            Item old = event.unpackItem(oldItem);
+            int remainingCount = old.count();
+            for (int item = request.getItemStart(); item < keptItems.length; item++) {
+                int count = request.getSeatCount(item);
+                // A request for the best available seats has the first seat -1, and so matches only general admission.
+                int shift = request.getFirstSeat(item) - old.firstSeat();
+                if (keptItems[item] == Allocator.UNALLOCATED
+                        && request.getEventId(item) == old.event()
+                        && request.getSection(item) == old.section()
+                        && (old.hasSeats() ? shift >= 0 && shift + count <= old.count() : shift == 0)
+                        && count <= remainingCount) {
+                    remainingCount -= count;
+                    keptItems[item] = PackedItem.selectSeats(oldItem, shift, count);
+                }
+            }
+        }
+        return keptItems;
+    }
+
+    private @Nullable Failure checkAgainstInactiveItems(CartRequest request, NamedEvents named) {
         int seatCount = 0;
         Set<Long> eventIds = new HashSet<>();
         for (int item = request.getItemStart(); item < request.getReferenceCount(); item++) {
@@ -106,7 +179,7 @@ final class CartExchanger {
         }
     }
 
-    private void moveCharges(Cart oldCart, int keptCount) {
+    private void moveCharges(Cart oldCart, int inactiveCount) {
 
         for (int index = 0; index < oldCart.itemCount; index++) {
             long item = oldCart.items[index];
@@ -114,7 +187,7 @@ final class CartExchanger {
                 limits.chargeSale(oldCart.owner, item, -1);
             }
         }
-        for (int index = keptCount; index < newCart.itemCount; index++) {
+        for (int index = inactiveCount; index < newCart.itemCount; index++) {
             limits.chargeSale(newCart.owner, newCart.items[index], 1);
         }
     }

@@ -73,7 +73,9 @@ final class CartExecutor {
             case PURCHASE -> purchaseCart();
             case EXTEND -> extendCart(ttlStartMs + request.getArgument());
             case REFUND -> refundCart();
-            case TRANSFER -> transferCart(request.getArgument());
+            case TRANSFER -> {
+                return transferCart(request.getArgument());
+            }
             case EXCHANGE -> {
                 return exchanger.exchangeItems(request, channel, named, cart);
             }
@@ -105,8 +107,8 @@ final class CartExecutor {
 
     private @Nullable Failure createCart(CartRequest request, String channel) {
         limits.clearDemand();
-        Failure failure = allocator.checkItems(named, request, null, cart.wasSold());
-        failure = failure != null ? failure : allocator.allocateItems(named, request, channel, cart);
+        Failure failure = allocator.checkItems(named, request, null, null, cart.wasSold());
+        failure = failure != null ? failure : allocator.allocateItems(named, request, channel, null, cart);
         if (failure == null) {
             limits.creditExpiredHolds(cart.owner, named.getTimeMs());
             for (int index = 0; cart.wasSold() && index < cart.itemCount; index++) {
@@ -221,13 +223,16 @@ final class CartExecutor {
     }
 
     /** The buyer's count stays, and no later command on the cart has the buyer's key to lower it. */
-    private void transferCart(long newOwner) {
+    private CartResult transferCart(long newOwner) {
         for (int index = 0; index < cart.itemCount; index++) {
             cart.items[index] &= ~PackedItem.CHARGED;
         }
         tables.reportOwnerAccess(newOwner);
         cart.owner = newOwner;
         saveChange();
+        // Scanned items change their owner too, and the feed's index knows only those in the result.
+        List<Item> items = CartItems.listItems(tables.events, cart, 0, !ClusterVersions.hasFirstVersionRules(tables));
+        return new CartResult(named.getTimeMs(), cart.state, cart.version, 0, items, List.of(), List.of());
     }
 
     private CartResult scanCart(Event event) {

@@ -6,6 +6,7 @@ import io.seatlog.catalog.ResultCodec;
 import io.seatlog.command.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Lists a cart's items for results. Items in archived events are left out. The caller has verified the events. */
 final class CartItems {
@@ -59,6 +60,14 @@ final class CartItems {
 
     private static boolean isListed(Cart cart, long item, Event event, boolean includesScanned) {
         return includesScanned ? !event.isArchived() : isActive(cart, item, event);
+    }
+
+    /** Includes the archived ones. */
+    static List<Long> listEvents(EventTable events, Cart cart) {
+        return IntStream.range(0, cart.itemCount)
+                .mapToObj(index -> events.getEventId(PackedItem.getEventSlot(cart.items[index])))
+                .distinct()
+                .toList();
     }
 
     static List<Long> listScannedEvents(EventTable events, Cart cart) {

@@ -114,16 +114,21 @@ final class CartPreconditions {
 
     private @Nullable Failure checkEvents(CatalogOperation operation, Cart cart) {
         boolean isRead = operation == CatalogOperation.READ_CART;
-        boolean ignoresCancellation =
+        boolean ignoresEventStates =
                 isRead || operation == CatalogOperation.RELEASE || operation == CatalogOperation.REFUND;
+        // An exchange must drop those items, since it can neither take nor keep any in a cancelled event.
+        boolean allowsCancelledEvents =
+                operation == CatalogOperation.EXCHANGE && !ClusterVersions.hasFirstVersionRules(tables);
         boolean hasActiveItem = false;
         Event scannedEvent = null;
         for (int index = 0; index < cart.itemCount; index++) {
             Event event = tables.accessEvent(cart.items[index]);
             boolean isActive = CartItems.isActive(cart, cart.items[index], event);
             // A sale is all or none, so a held cart cannot go on without an archived event.
-            if (!ignoresCancellation
-                    && (isActive ? event.getState(named.getTimeMs()) == EventState.CANCELLED : !cart.wasSold())) {
+            if (!ignoresEventStates
+                    && (isActive
+                            ? !allowsCancelledEvents && event.getState(named.getTimeMs()) == EventState.CANCELLED
+                            : !cart.wasSold())) {
                 return blameEventState(CatalogStatus.NOT_ON_SALE, event, named.getTimeMs());
             }
             hasActiveItem |= isActive;

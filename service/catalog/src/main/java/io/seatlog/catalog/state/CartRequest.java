@@ -104,11 +104,13 @@ final class CartRequest {
     }
 
     private static long getArgument(CartCommand command) {
-        return command instanceof Extend extend
-                ? extend.ttlMs()
-                : command instanceof Transfer transfer
-                        ? transfer.newOwner()
-                        : command instanceof Scan scan ? scan.event() : 0;
+        return switch (command) {
+            case Extend extend -> extend.ttlMs();
+            case Transfer transfer -> transfer.newOwner();
+            case Scan scan -> scan.event();
+            case Exchange exchange -> exchange.keepsSeatCount() ? 1 : 0;
+            default -> 0;
+        };
     }
 
     private static void writeHeader(
@@ -178,6 +180,11 @@ final class CartRequest {
     /** Returns the {@code ttlMs}, the {@code newOwner} or the scanned {@code event}. */
     long getArgument() {
         return words[offset + ARGUMENT];
+    }
+
+    /** Requires an exchange. */
+    boolean keepsSeatCount() {
+        return getArgument() != 0;
     }
 
     /** Returns the reference of the first item. */

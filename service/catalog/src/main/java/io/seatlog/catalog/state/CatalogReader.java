@@ -186,8 +186,14 @@ final class CatalogReader {
         List<Item> items = CartItems.listItems(tables.events, cart, 0, true);
         if (!items.isEmpty()) {
             List<Long> scannedEvents = CartItems.listScannedEvents(tables.events, cart);
-            summaries.add(
-                    new CartSummary(cart.cartId, cart.state, cart.version, cart.deadlineMs, items, scannedEvents));
+            summaries.add(new CartSummary(
+                    cart.cartId,
+                    cart.state,
+                    cart.version,
+                    cart.deadlineMs,
+                    items,
+                    scannedEvents,
+                    CartItems.listEvents(tables.events, cart)));
         }
     }
 }

@@ -19,6 +19,12 @@ final class PackedItem {
         return (long) eventSlot << EVENT_SHIFT | (long) offset << 16 | (count - 1) << 8 | pool << 2;
     }
 
+    /** Returns {@code count} seats of {@code item} after its first {@code skippedCount}, with its pool and flags. */
+    static long selectSeats(long item, int skippedCount, int count) {
+        return packItem(getEventSlot(item), getOffset(item) + skippedCount, count, getPool(item))
+                | (item & (CHARGED | SCANNED));
+    }
+
     static int getEventSlot(long item) {
         return (int) (item >>> EVENT_SHIFT);
     }

@@ -4,6 +4,7 @@ import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.Extend;
 import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogCommand.ImportCarts;
+import io.seatlog.catalog.CatalogCommand.Transfer;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogResult.CartResult;
@@ -71,9 +72,22 @@ final class Replay {
             ByteReader replayed = schedule.readNextResult();
             expected.reset(expectedResults.getArray(), expectedEnds[position], expectedEnds[position + 1]);
             if (!replayed.hasSameRemaining(expected)) {
-                throw new IllegalStateException(commands.get(position) + " has the result "
-                        + ResultCodec.readResult(replayed) + "; expected " + ResultCodec.readResult(expected));
+                verifyResult(
+                        commands.get(position), ResultCodec.readResult(replayed), ResultCodec.readResult(expected));
             }
+        }
+    }
+
+    private static void verifyResult(CatalogCommand command, CatalogResult replayed, CatalogResult expected) {
+        // Cluster version 1 omits the scanned items of a transfer.
+        boolean isEquivalent = command instanceof Transfer
+                && replayed instanceof CartResult cart
+                && expected instanceof CartResult recorded
+                && cart.timeMs() == recorded.timeMs()
+                && cart.version() == recorded.version()
+                && cart.items().containsAll(recorded.items());
+        if (!isEquivalent) {
+            throw new IllegalStateException(command + " has the result " + replayed + "; expected " + expected);
         }
     }
 }

@@ -39,7 +39,9 @@ final class CatalogExport {
         VERSION,
         EXPIRES_AT_MS,
         SCANNED,
-        BLOCKED
+        BLOCKED,
+        /** All that a command on the cart must name. The archived ones have no row. */
+        EVENTS
     }
 
     private final Catalog catalog;
@@ -127,6 +129,7 @@ final class CatalogExport {
     private void writeCart(long owner, CartSummary cart) throws IOException {
         heldCartCount += cart.state() == CartState.HELD ? 1 : 0;
         scannedCartCount += cart.scannedEvents().isEmpty() ? 0 : 1;
+        String events = cart.events().stream().map(String::valueOf).collect(Collectors.joining(" "));
         for (Item item : cart.items()) {
             boolean isScanned = cart.scannedEvents().contains(item.event());
             // A refund leaves the scanned items sold.
@@ -145,6 +148,7 @@ final class CatalogExport {
             row.put(Column.VERSION, cart.version());
             putUnlessZero(Column.EXPIRES_AT_MS, cart.expiresAtMs());
             row.put(Column.SCANNED, isScanned);
+            row.put(Column.EVENTS, events);
             writeRow();
         }
     }

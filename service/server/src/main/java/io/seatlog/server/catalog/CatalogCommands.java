@@ -6,9 +6,13 @@ import io.seatlog.api.CartInfo;
 import io.seatlog.api.CatalogRequest;
 import io.seatlog.api.CatalogResponse;
 import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogCommand.Exchange;
 import io.seatlog.catalog.CatalogOperation;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.Epoch;
 import io.seatlog.mapping.RequestMapper;
 import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Caller;
 import io.seatlog.server.access.Scope;
 import io.seatlog.server.submission.InvalidInputException;
 import java.util.Objects;
@@ -51,6 +55,14 @@ final class CatalogCommands {
         };
     }
 
+    /** Only its execution shows whether an exchange refunds seats, so the command carries the restriction. */
+    static CatalogCommand applyScopes(CatalogCommand command, Caller caller, CommandLog log) {
+        if (command instanceof Exchange exchange && (exchange.keepsSeatCount() || !caller.hasScope(Scope.REFUND))) {
+            return exchange.withKeepsSeatCount(log.getClusterVersion() >= Epoch.SECOND_CLUSTER_VERSION);
+        }
+        return command;
+    }
+
     /** Returns the cart that an executed {@code read} has found. */
     static CartInfo convertCart(CatalogRequest.ReadCart read, CatalogResponse response)
             throws StatusException, InvalidInputException {
@@ -71,7 +83,8 @@ final class CatalogCommands {
                 .setState(response.getCartState())
                 .setVersion(response.getVersion())
                 .addAllItems(response.getItemsList())
-                .addAllScannedEvents(response.getScannedEventsList());
+                .addAllScannedEvents(response.getScannedEventsList())
+                .addAllEvents(read.getEventsList());
         return (response.hasExpiresAtMs() ? cart.setExpiresAtMs(response.getExpiresAtMs()) : cart).build();
     }
 }

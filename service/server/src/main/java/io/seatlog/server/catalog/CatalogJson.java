@@ -104,6 +104,12 @@ public final class CatalogJson {
                 }
                 yield value.asString();
             }
+            case BOOLEAN -> {
+                if (!value.isBoolean()) {
+                    throw createTypeError(name, value, "true or false");
+                }
+                yield value.booleanValue();
+            }
             case ENUM -> parseConstant(name, value, field);
             case MESSAGE -> {
                 Message.Builder child = parent.newBuilderForField(field);
@@ -163,6 +169,7 @@ public final class CatalogJson {
                 json.writeEndArray();
             }
             case Long number when number > MAX_SAFE_INTEGER -> json.writeString(number.toString());
+            case Boolean flag -> json.writeBoolean(flag);
             case Number number -> json.writeNumber(number.longValue());
             case String text -> json.writeString(text);
             case EnumValueDescriptor constant -> json.writeString(constant.getName());

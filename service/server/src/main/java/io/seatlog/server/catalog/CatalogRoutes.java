@@ -96,7 +96,7 @@ public final class CatalogRoutes {
         CatalogJson.mergeObject("", body, fields);
         message.setField(command, fields.build());
         return submitter
-                .submitCommand(requestId, CatalogCommands.validateRequest(message.build()))
+                .submitCommand(requestId, CatalogCommands.validateRequest(message.build()), request.getCaller())
                 .thenApply(CatalogRoutes::convertResponse);
     }
 

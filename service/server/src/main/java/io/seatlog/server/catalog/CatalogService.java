@@ -22,10 +22,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** The Catalog gRPC service. Its methods run on the event loop of their connection. */
 public final class CatalogService {
-    private final CatalogSubmitter submitter;
+    private final LogSubmitter submitter;
     private final CommandStreams streams;
 
-    public CatalogService(CatalogSubmitter submitter, CommandStreams streams) {
+    public CatalogService(LogSubmitter submitter, CommandStreams streams) {
         this.submitter = submitter;
         this.streams = streams;
     }
@@ -34,7 +34,7 @@ public final class CatalogService {
         ServerServiceDefinition definition = streams.defineService(
                         CatalogGrpc.getServiceDescriptor(),
                         CatalogGrpc.getSubmitStreamMethod(),
-                        _ -> LogSubmitter.getStreamFormat())
+                        _ -> submitter.getStreamFormat())
                 .addMethod(CatalogGrpc.getSubmitMethod(), ServerCalls.asyncUnaryCall(this::submitCommand))
                 .addMethod(CatalogGrpc.getGetCartMethod(), ServerCalls.asyncUnaryCall(this::getCart))
                 .build();
@@ -51,7 +51,7 @@ public final class CatalogService {
         UnaryCalls.answerCall(observer, () -> {
             CatalogCommand command = CatalogCommands.validateRequest(request);
             Caller.getCurrent().requireScope(CatalogCommands.getRequiredScope(command.getOperation()));
-            return submitter.submitCommand(request.getRequestId(), command);
+            return submitter.submitCommand(request.getRequestId(), command, Caller.getCurrent());
         });
     }
 

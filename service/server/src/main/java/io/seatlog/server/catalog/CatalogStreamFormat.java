@@ -12,6 +12,7 @@ import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.CommandLog;
 import io.seatlog.server.access.Caller;
 import io.seatlog.server.submission.InvalidInputException;
 import io.seatlog.server.submission.RequestIds;
@@ -28,12 +29,17 @@ public final class CatalogStreamFormat implements StreamFormat {
     private static final int REQUESTS_TAG =
             CatalogRequestBatch.REQUESTS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
+    private final CommandLog log;
     private final CatalogResultDecoder decoder = new CatalogResultDecoder();
     private final CatalogKeys keys = new CatalogKeys();
     private final ByteWriter payload = new ByteWriter(256);
     private final IntArrayList offsetsAndLengths = new IntArrayList();
     private byte[] message = new byte[0];
     private int nextIndex;
+
+    CatalogStreamFormat(CommandLog log) {
+        this.log = log;
+    }
 
     @Override
     public int openBatch(byte[] newMessage, int length) throws IOException, InvalidInputException {
@@ -76,7 +82,7 @@ public final class CatalogStreamFormat implements StreamFormat {
             throw new InvalidInputException("request", "is malformed: " + exception.getMessage());
         }
         StreamFormat.checkScope(caller, CatalogCommands.getRequiredScope(command.getOperation()));
-        encodeCommand(batch, requestIdHigh, requestIdLow, command);
+        encodeCommand(batch, requestIdHigh, requestIdLow, CatalogCommands.applyScopes(command, caller, log));
     }
 
     void encodeCommand(BatchBuilder batch, long requestIdHigh, long requestIdLow, CatalogCommand command)

@@ -2,6 +2,7 @@ package io.seatlog.server.catalog;
 
 import io.seatlog.api.CatalogResponse;
 import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.server.access.Caller;
 import io.seatlog.server.submission.InvalidInputException;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface CatalogSubmitter {
     /** The response repeats {@code requestId}. The future may fail with an {@link InvalidInputException}. */
-    CompletableFuture<CatalogResponse> submitCommand(String requestId, CatalogCommand command)
+    CompletableFuture<CatalogResponse> submitCommand(String requestId, CatalogCommand command, Caller caller)
             throws InvalidInputException;
 
     /** Runs a linearizable read under a new request ID. */

@@ -3,6 +3,8 @@ package io.seatlog.server.catalog;
 import io.seatlog.api.CatalogResponse;
 import io.seatlog.api.Status;
 import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.command.CommandLog;
+import io.seatlog.server.access.Caller;
 import io.seatlog.server.submission.Dispatcher;
 import io.seatlog.server.submission.InvalidInputException;
 import io.seatlog.server.submission.OutcomeDecoder;
@@ -12,32 +14,35 @@ import java.util.function.Supplier;
 
 /** Submits catalog commands to the log, in the batches of the calling event loop. */
 public final class LogSubmitter implements CatalogSubmitter {
-    private static final ThreadLocal<CatalogStreamFormat> FORMATS = ThreadLocal.withInitial(CatalogStreamFormat::new);
-
+    private final CommandLog log;
+    private final ThreadLocal<CatalogStreamFormat> formats;
     private final Supplier<Dispatcher> currentDispatcher;
 
-    public LogSubmitter(Supplier<Dispatcher> currentDispatcher) {
+    public LogSubmitter(CommandLog log, Supplier<Dispatcher> currentDispatcher) {
+        this.log = log;
+        formats = ThreadLocal.withInitial(() -> new CatalogStreamFormat(log));
         this.currentDispatcher = currentDispatcher;
     }
 
     /** Returns the format of the calling event loop. */
-    public static StreamFormat getStreamFormat() {
-        return FORMATS.get();
+    StreamFormat getStreamFormat() {
+        return formats.get();
     }
 
     @Override
-    public CompletableFuture<CatalogResponse> submitCommand(String requestId, CatalogCommand command)
+    public CompletableFuture<CatalogResponse> submitCommand(String requestId, CatalogCommand command, Caller caller)
             throws InvalidInputException {
         Dispatcher dispatcher = currentDispatcher.get();
         if (dispatcher.refuseIfSaturated(1)) {
             return CompletableFuture.completedFuture(
                     createRefusal().setRequestId(requestId).build());
         }
-        CatalogStreamFormat format = FORMATS.get();
+        CatalogStreamFormat format = formats.get();
         var response = new CompletableFuture<CatalogResponse>();
         dispatcher.submitRequest(
                 requestId,
-                (batch, high, low) -> format.encodeCommand(batch, high, low, command),
+                (batch, high, low) ->
+                        format.encodeCommand(batch, high, low, CatalogCommands.applyScopes(command, caller, log)),
                 format.getDecoder(),
                 () -> response.complete(format.getDecoder()
                         .getResponse()
@@ -53,7 +58,7 @@ public final class LogSubmitter implements CatalogSubmitter {
         if (dispatcher.refuseIfSaturated(1)) {
             return CompletableFuture.completedFuture(createRefusal().build());
         }
-        CatalogStreamFormat format = FORMATS.get();
+        CatalogStreamFormat format = formats.get();
         var response = new CompletableFuture<CatalogResponse>();
         dispatcher.submitRead(
                 (batch, high, low) -> format.encodeCommand(batch, high, low, read),

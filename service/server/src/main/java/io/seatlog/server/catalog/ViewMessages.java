@@ -50,7 +50,8 @@ final class ViewMessages {
                 .setState(toMessage(cart.state()))
                 .setVersion(cart.version())
                 .addAllItems(ValueMapper.toMessages(cart.items()))
-                .addAllScannedEvents(cart.scannedEvents());
+                .addAllScannedEvents(cart.scannedEvents())
+                .addAllEvents(cart.events());
         return (cart.expiresAtMs() == 0 ? message : message.setExpiresAtMs(cart.expiresAtMs())).build();
     }
 

@@ -11,6 +11,7 @@ import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.Results;
+import io.seatlog.server.InProcessLog;
 import io.seatlog.server.submission.RequestIds;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,7 +31,7 @@ class SalesMetricsTest {
                 new CatalogCommand.Hold(10, 43, 1_000, List.of(Item.ofCount(7, 0, 2))),
                 new CatalogCommand.Release(9, 42, List.of(7L), 0))) {
             UUID id = RequestIds.createRequestId(START_MICROS / 1000, random);
-            new CatalogStreamFormat()
+            new CatalogStreamFormat(new InProcessLog())
                     .encodeCommand(builder, id.getMostSignificantBits(), id.getLeastSignificantBits(), command);
         }
         Batch batch = builder.build();

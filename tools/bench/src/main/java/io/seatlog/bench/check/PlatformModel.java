@@ -9,6 +9,7 @@ import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.SoldCart;
 import io.seatlog.command.Command;
+import io.seatlog.command.Epoch;
 import io.seatlog.model.CatalogModel;
 import java.util.BitSet;
 import java.util.List;
@@ -32,7 +33,8 @@ final class PlatformModel {
         catalog = workload.getCatalog();
     }
 
-    CatalogResult executeCommand(CatalogCommand command, long timestampMillis, long startMillis) {
+    /** @param reportedCode the replica's {@link RequestLedger#encodeResult result}, from which the model learns only the cluster version */
+    CatalogResult executeCommand(CatalogCommand command, long timestampMillis, long startMillis, int reportedCode) {
         if (command instanceof EventCommand eventCommand) {
             enterEvent(eventCommand.eventId());
         } else if (command instanceof CartCommand cartCommand) {
@@ -46,6 +48,12 @@ final class PlatformModel {
             }
         }
         CatalogResult result = model.executeCommand(command, timestampMillis, startMillis);
+        // In this workload, the versions differ only where the first has a failure, which changes nothing. No cluster
+        // returns to it.
+        if (result instanceof CatalogResult.Failure && RequestLedger.encodeResult(result) != reportedCode) {
+            model.setClusterVersion(Epoch.SECOND_CLUSTER_VERSION);
+            result = model.executeCommand(command, timestampMillis, startMillis);
+        }
         // Carts that outlive a collection cost as much CPU time as the model; see journal/history-checker.md.
         if (result instanceof CatalogResult.Success && workload.isLastOfCart(command)) {
             model.dropLastReleasedCart();

@@ -226,7 +226,10 @@ final class SequentialReplay {
                     entry,
                     platformModel.recordSubmission(instance.getCommand(entry), submissionMillis) - startUnixMillis);
             CatalogResult result = platformModel.executeCommand(
-                    command, instance.getTimestampMicros() / 1000, computeStartMillis(instance, entry));
+                    command,
+                    instance.getTimestampMicros() / 1000,
+                    computeStartMillis(instance, entry),
+                    instance.getResultCode(entry));
             if (readChecker != null) {
                 readChecker.addResult(command, result, maxTimestampMicros);
             }

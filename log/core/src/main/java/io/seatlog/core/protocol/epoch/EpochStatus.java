@@ -24,6 +24,7 @@ public final class EpochStatus {
             List<String> promotionNotices) {
         Map<Metric, Long> metrics = new EnumMap<>(status.metrics());
         metrics.put(Metric.EPOCH, membership.epoch().number());
+        metrics.put(Metric.CLUSTER_VERSION, (long) membership.epoch().clusterVersion());
         metrics.merge(Metric.IN_FLIGHT_COMMANDS, held.getCommandCount(), Long::sum);
         if (removingEpoch != null) {
             String notice = "Is no member of epoch %d. Stop it, and delete its data directory."
