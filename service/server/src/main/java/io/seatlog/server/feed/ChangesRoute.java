@@ -2,8 +2,8 @@ package io.seatlog.server.feed;
 
 import static io.seatlog.server.submission.InvalidInputException.quoteText;
 
+import com.google.protobuf.ByteString;
 import io.grpc.StatusException;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFilter;
 import io.seatlog.api.WatchRequest;
@@ -11,14 +11,12 @@ import io.seatlog.api.WatchRequest.FailedCommands;
 import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
+import io.seatlog.server.http.BodyPart;
 import io.seatlog.server.http.CachePolicy;
 import io.seatlog.server.http.Request;
 import io.seatlog.server.http.Response;
 import io.seatlog.server.http.Route;
 import io.seatlog.server.submission.InvalidInputException;
-import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +30,10 @@ final class ChangesRoute {
     private static final int MAX_LIMIT = 10_000;
     private static final int MAX_WAIT_MILLIS = 20_000;
     private static final int TARGET_PAGE_BYTES = 256 << 10;
+
+    /** A page ends only between two instances, and one instance can have 150 MB of JSON. Beyond this size, it is sent in parts. */
+    private static final int MAX_PART_BYTES = 1 << 20;
+
     private static final long MAX_SCAN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final FeedQueries queries;
@@ -57,7 +59,7 @@ final class ChangesRoute {
                 parseInteger(request, "limit", DEFAULT_LIMIT, 1, MAX_LIMIT),
                 parseInteger(request, "waitMs", 0, 0, MAX_WAIT_MILLIS));
         request.holdPermit(runner.acquirePermit(request.getResponseStream()));
-        return runner.runQuery(page);
+        return runner.runQuery(page).thenApply(Response::createJsonStream);
     }
 
     private static int parseInteger(Request request, String name, int defaultValue, int minimum, int maximum)
@@ -110,11 +112,13 @@ final class ChangesRoute {
         return filter.build();
     }
 
-    private final class Page implements QueryRunner.Query<Response> {
+    private final class Page implements QueryRunner.Query<BodyPart> {
         private final FeedReader reader;
         private final int limit;
         private final long waitDeadlineNanos;
-        private final List<ChangeBatch> batches = new ArrayList<>();
+        private final ByteString.Output body = ByteString.newOutput();
+        private final JsonGenerator json = JsonMapper.shared().createGenerator(body);
+        private boolean isAtCursor = true;
         private int changeCount;
         private int byteCount;
         private boolean omitsFailedCommands;
@@ -123,24 +127,28 @@ final class ChangesRoute {
             this.reader = reader;
             this.limit = limit;
             waitDeadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+            json.writeStartObject().writeArrayPropertyStart("changes");
         }
 
         @Override
-        public @Nullable Response pollAnswer() throws StatusException {
+        public @Nullable BodyPart pollAnswer() throws StatusException {
             boolean hasMore;
             try {
                 hasMore = collectBatches();
             } catch (StatusException exception) {
                 // The next request gets the error.
-                if (batches.isEmpty() || batches.getLast().getCursor().isEmpty()) {
+                if (changeCount == 0 || !isAtCursor) {
                     throw exception;
                 }
                 hasMore = true;
             }
-            return changeCount == 0 && System.nanoTime() - waitDeadlineNanos < 0 ? null : createResponse(hasMore);
+            if (!isAtCursor) {
+                return body.size() == 0 ? null : new BodyPart(takeBody(), () -> runner.runQuery(this));
+            }
+            return changeCount == 0 && System.nanoTime() - waitDeadlineNanos < 0 ? null : finishBody(hasMore);
         }
 
-        /** Returns false at the head of the feed. */
+        /** Returns false at the head of the feed. It stops before a cursor only after a whole part. */
         private boolean collectBatches() throws StatusException {
             long deadlineNanos = System.nanoTime() + MAX_SCAN_NANOS;
             while (true) {
@@ -154,39 +162,40 @@ final class ChangesRoute {
                     }
                     continue;
                 }
-                int count = ChangeColumns.countChanges(batch);
-                if (count > 0 || changeCount > 0) {
-                    batches.add(batch);
-                }
-                changeCount += count;
+                ChangeJson.writeChanges(json, batch, () -> {});
+                json.flush();
+                isAtCursor = !batch.getCursor().isEmpty();
+                changeCount += ChangeColumns.countChanges(batch);
                 byteCount += batch.getSerializedSize();
                 omitsFailedCommands |= batch.getOmitsFailedCommands();
-                if (!batch.getCursor().isEmpty()
-                        && (changeCount >= limit
+                if (isAtCursor
+                        ? changeCount >= limit
                                 || byteCount >= TARGET_PAGE_BYTES
-                                || System.nanoTime() - deadlineNanos >= 0)) {
+                                || System.nanoTime() - deadlineNanos >= 0
+                        : body.size() >= MAX_PART_BYTES) {
                     return true;
                 }
             }
         }
 
-        private Response createResponse(boolean hasMore) {
+        private BodyPart finishBody(boolean hasMore) {
             ChangeBatch end = queries.addStaleness(reader.createCursorBatch());
-            var body = new ByteArrayOutputStream();
-            try (JsonGenerator json = JsonMapper.shared().createGenerator(body)) {
-                json.writeStartObject().writeArrayPropertyStart("changes");
-                batches.forEach(batch -> ChangeJson.writeChanges(json, batch, () -> {}));
-                json.writeEndArray()
-                        .writeStringProperty("cursor", end.getCursor())
-                        .writeNumberProperty("cursorMs", end.getCursorMicros() / 1000)
-                        .writeBooleanProperty("hasMore", hasMore)
-                        .writeNumberProperty("stalenessMs", end.getStalenessMs());
-                if (omitsFailedCommands || end.getOmitsFailedCommands()) {
-                    json.writeBooleanProperty("omitsFailedCommands", true);
-                }
-                json.writeEndObject();
+            json.writeEndArray()
+                    .writeStringProperty("cursor", end.getCursor())
+                    .writeNumberProperty("cursorMs", end.getCursorMicros() / 1000)
+                    .writeBooleanProperty("hasMore", hasMore)
+                    .writeNumberProperty("stalenessMs", end.getStalenessMs());
+            if (omitsFailedCommands || end.getOmitsFailedCommands()) {
+                json.writeBooleanProperty("omitsFailedCommands", true);
             }
-            return Response.createJson(HttpResponseStatus.OK, body.toByteArray());
+            json.writeEndObject().close();
+            return new BodyPart(takeBody(), null);
+        }
+
+        private ByteString takeBody() {
+            ByteString bytes = body.toByteString();
+            body.reset();
+            return bytes;
         }
     }
 }

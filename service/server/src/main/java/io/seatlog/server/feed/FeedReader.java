@@ -15,6 +15,7 @@ import io.seatlog.feed.ChangeFeed;
 import io.seatlog.feed.ForwardScan;
 import io.seatlog.feed.MissingChangesException;
 import io.seatlog.server.submission.InvalidInputException;
+import java.lang.ref.WeakReference;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,6 +35,9 @@ final class FeedReader {
 
     /** Bounds one poll under a filter that selects little. */
     private static final int MAX_BLOCKS_PER_POLL = 64;
+
+    /** Only one instance with large results makes a block larger than this. */
+    private static final int MAX_KEPT_BLOCK_BYTES = 1 << 20;
 
     private final ChangeFeed feed;
     private final CursorCodec cursors;
@@ -58,6 +62,16 @@ final class FeedReader {
     private long blockThroughMicros;
     /** At the first change that is in no batch, or null at the end of a block. */
     private @Nullable BlockReader changes;
+
+    private boolean isBlockLarge;
+
+    /** Replaces {@link #changes} between two polls of a large block, since each consumer can have its own copy of up to 36 MB. */
+    private @Nullable WeakReference<BlockReader> releasedChanges;
+
+    // The position of the first change that is in no batch. A block from the disk has only the successful commands.
+    private long nextRankMicros;
+    private int passedSuccessCount;
+    private int passedFailureCount;
 
     /** Whether the last batch had no cursor. */
     private boolean isContinuing;
@@ -100,7 +114,7 @@ final class FeedReader {
      * within a block, for a filter, which skips pages, for notices, and where failed commands make a page's size unbounded.
      */
     long[] listPageEnds(long afterMicros) {
-        if (changes != null || isContinuing || maxTtlMillis != 0 || !selection.selectsAll() || needsFailedCommands()) {
+        if (hasOpenBlock() || isContinuing || maxTtlMillis != 0 || !selection.selectsAll() || needsFailedCommands()) {
             return new long[0];
         }
         return feed.listPageEnds(
@@ -119,12 +133,23 @@ final class FeedReader {
         }
     }
 
-    /** Returns at least one batch. The last has the cursor of the range's end. */
+    private boolean hasOpenBlock() {
+        return changes != null || releasedChanges != null;
+    }
+
+    /**
+     * Returns at least one batch. The last has the cursor of the range's end.
+     *
+     * @throws StatusException also if the range is too large to keep all its batches
+     */
     List<ChangeBatch.Builder> readRange() throws StatusException {
         List<ChangeBatch.Builder> batches = new ArrayList<>();
         while (returnedMicros < endMicros) {
             ChangeBatch.Builder batch = pollBatch(Integer.MAX_VALUE);
             checkState(batch != null || completeMicros == endMicros, "the feed ends before the rank %s", endMicros);
+            if (isBlockLarge) {
+                throw Status.RESOURCE_EXHAUSTED.asException();
+            }
             batches.add(batch != null ? batch : createCursorBatch());
         }
         return batches;
@@ -149,6 +174,21 @@ final class FeedReader {
      * @throws StatusException with the code OUT_OF_RANGE if the cursor has expired, or UNAVAILABLE at a gap
      */
     ChangeBatch.@Nullable Builder pollBatch(int maxCommandCount) throws StatusException {
+        if (releasedChanges != null) {
+            BlockReader reader = releasedChanges.get();
+            changes = reader != null ? reader : reloadBlock();
+            releasedChanges = null;
+        }
+        ChangeBatch.Builder batch = readBatch(maxCommandCount);
+        if (changes != null && isBlockLarge) {
+            nextRankMicros = changes.getRankMicros();
+            releasedChanges = new WeakReference<>(changes);
+            changes = null;
+        }
+        return batch;
+    }
+
+    private ChangeBatch.@Nullable Builder readBatch(int maxCommandCount) throws StatusException {
         var batch = new ChangeColumns();
         int blockCount = 0;
         if (!copyNotices(batch)) {
@@ -182,7 +222,7 @@ final class FeedReader {
                 .setCursorMicros(completeMicros)
                 .setOmitsFailedCommands(hasOmittedFailures);
         returnedMicros = completeMicros;
-        hasOmittedFailures = changes != null && blockOmitsFailures;
+        hasOmittedFailures = hasOpenBlock() && blockOmitsFailures;
         isContinuing = false;
         return batch;
     }
@@ -207,12 +247,51 @@ final class FeedReader {
         if (block.throughMicros() == completeMicros) {
             return false;
         }
+        changes = openBlock(block, next.hasFailedCommands());
+        return true;
+    }
+
+    /** Returns null for a block without changes. */
+    private @Nullable BlockReader openBlock(ChangeBlock block, boolean hasFailedCommands) {
         blockThroughMicros = block.throughMicros();
-        blockOmitsFailures = !next.hasFailedCommands() && failedCommands != FailedCommands.FAILED_COMMANDS_NONE;
+        isBlockLarge = block.countBytes() > MAX_KEPT_BLOCK_BYTES;
+        blockOmitsFailures = !hasFailedCommands && failedCommands != FailedCommands.FAILED_COMMANDS_NONE;
         hasOmittedFailures |= blockOmitsFailures;
         var reader = new BlockReader(block);
-        changes = reader.moveToNext() ? reader : null;
-        return true;
+        return reader.moveToNext() ? reader : null;
+    }
+
+    /** Returns a reader at the first change that is in no batch, or null at the end of the block. */
+    private @Nullable BlockReader reloadBlock() throws StatusException {
+        ChangeFeed.Changes next;
+        try {
+            next = checkFailedCommands(feed.readChanges(nextRankMicros - 1));
+        } catch (MissingChangesException exception) {
+            throw convertException(exception);
+        }
+        BlockReader reader = openBlock(next.block().selectRange(0, blockThroughMicros), next.hasFailedCommands());
+        int successCount = passedSuccessCount;
+        int failureCount = passedFailureCount;
+        while (reader != null
+                && (successCount > 0
+                        || (failureCount-- > 0
+                                && !reader.isSuccessful()
+                                && reader.getRankMicros() == nextRankMicros))) {
+            successCount -= reader.isSuccessful() ? 1 : 0;
+            reader = reader.moveToNext() ? reader : null;
+        }
+        if (reader == null || reader.getRankMicros() > nextRankMicros) {
+            // Only failed commands were left of the rank.
+            finishRank(reader == null ? blockThroughMicros : nextRankMicros);
+            isAtRankEnd = true;
+        }
+        return reader;
+    }
+
+    private void finishRank(long rankMicros) {
+        completeMicros = rankMicros;
+        passedSuccessCount = 0;
+        passedFailureCount = 0;
     }
 
     private ChangeFeed.Changes readChanges() throws StatusException {
@@ -220,25 +299,30 @@ final class FeedReader {
             if (noticedMicros == completeMicros && !loadNotices()) {
                 return new ChangeFeed.Changes(ChangeBlock.createEmpty(completeMicros, completeMicros), true);
             }
-            boolean needsFailures = needsFailedCommands();
-            ChangeFeed.Changes next = needsFailures && completeMicros < feed.getRecentFloorMicros()
-                    ? null
-                    : scan.readChanges(completeMicros);
-            if (next == null || (needsFailures && !next.hasFailedCommands())) {
-                throw new MissingChangesException(
-                        false,
-                        "this replica retains the failed commands after " + formatTime(feed.getRecentFloorMicros()));
-            }
-            return next;
+            return checkFailedCommands(
+                    needsFailedCommands() && completeMicros < feed.getRecentFloorMicros()
+                            ? null
+                            : scan.readChanges(completeMicros));
         } catch (MissingChangesException exception) {
-            if (exception.isTemporary()) {
-                throw FeedErrors.convertException(exception);
-            }
-            throw Status.OUT_OF_RANGE
-                    .withDescription("cursor " + cursors.formatCursor(returnedMicros) + " has expired: it is at "
-                            + formatTime(returnedMicros) + ", and " + exception.getMessage())
-                    .asException();
+            throw convertException(exception);
         }
+    }
+
+    private ChangeFeed.Changes checkFailedCommands(ChangeFeed.@Nullable Changes next) throws MissingChangesException {
+        if (next == null || (needsFailedCommands() && !next.hasFailedCommands())) {
+            throw new MissingChangesException(
+                    false, "this replica retains the failed commands after " + formatTime(feed.getRecentFloorMicros()));
+        }
+        return next;
+    }
+
+    private StatusException convertException(MissingChangesException exception) {
+        return exception.isTemporary()
+                ? FeedErrors.convertException(exception)
+                : Status.OUT_OF_RANGE
+                        .withDescription("cursor " + cursors.formatCursor(returnedMicros) + " has expired: it is at "
+                                + formatTime(returnedMicros) + ", and " + exception.getMessage())
+                        .asException();
     }
 
     private boolean loadNotices() throws MissingChangesException, StatusException {
@@ -264,11 +348,13 @@ final class FeedReader {
                     && selection.isSelected(reader)) {
                 batch.addChange(reader);
             }
+            passedSuccessCount += reader.isSuccessful() ? 1 : 0;
+            passedFailureCount = reader.isSuccessful() ? 0 : passedFailureCount + 1;
             if (!reader.moveToNext()) {
                 break;
             }
             if (reader.getRankMicros() > rankMicros) {
-                completeMicros = rankMicros;
+                finishRank(rankMicros);
                 if (isContinuing
                         || batch.getChangeCount() >= maxCommandCount
                         || batch.estimateBytes() >= TARGET_BATCH_BYTES) {
@@ -280,7 +366,7 @@ final class FeedReader {
             }
         }
         changes = null;
-        completeMicros = blockThroughMicros;
+        finishRank(blockThroughMicros);
         return true;
     }
 }

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +64,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         private int weight;
         private @Nullable OutgoingResponse response;
         private TransferLimiter.@Nullable Permit permit;
+        private BooleanSupplier isRevoked = () -> false;
 
         private void releasePermit() {
             if (permit != null) {
@@ -298,12 +300,13 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         pending.weight = head.method().equals(HttpMethod.POST) ? 1 : OTHER_REQUEST_WEIGHT;
         pendingWeight += pending.weight;
         TokenTable requestTokens = tokens;
+        pending.isRevoked = () -> isReadRevoked(match, requestTokens);
         var _ = Router.handleRequest(
                         match, bodyBytes, caller, connection.socketOutput, permit -> pending.permit = permit)
                 .thenAcceptAsync(
                         response -> completeResponse(
                                 pending,
-                                isReadRevoked(match, requestTokens)
+                                pending.isRevoked.getAsBoolean()
                                         ? encodeRejection(
                                                 HttpResponseStatus.UNAUTHORIZED,
                                                 ClientSecurity.REJECTION_MESSAGE,
@@ -376,15 +379,35 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     }
 
     private void writeResponses() {
-        while (channel.isWritable()) {
+        while (channel.isWritable() && !closing) {
             PendingResponse next = pendingResponses.peek();
             if (next == null || next.response == null) {
                 break;
             }
+            OutgoingResponse response = next.response;
+            connection.responseMemory.addBytes(-estimateBytes(response));
+            BodyPart.Source remainder = response.remainder();
+            if (remainder != null) {
+                next.response = null;
+                channel.writeAndFlush(response.createBuffer(channel.alloc())).addListener(write -> {
+                    if (write.isSuccess()) {
+                        continueResponse(next, response, remainder);
+                    }
+                });
+                break;
+            }
             pendingResponses.remove();
             pendingWeight -= next.weight;
-            connection.responseMemory.addBytes(-estimateBytes(next.response));
-            ChannelFuture write = channel.writeAndFlush(next.response.createBuffer(channel.alloc()));
+            ChannelFuture write = channel.writeAndFlush(response.createBuffer(channel.alloc()));
+            if (response.framing() == OutgoingResponse.Framing.CLOSE) {
+                acceptingRequests = false;
+                closing = true;
+                write.addListener(_ -> {
+                    next.releasePermit();
+                    closeChannel();
+                });
+                return;
+            }
             if (next.permit != null) {
                 write.addListener(_ -> next.releasePermit());
             }
@@ -394,6 +417,23 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             closeAfterWrites();
         }
         updateReading();
+    }
+
+    /** After the head, only the end of the connection can report an error. */
+    private void continueResponse(PendingResponse pending, OutgoingResponse previous, BodyPart.Source remainder) {
+        var _ = remainder
+                .readPart()
+                .whenCompleteAsync(
+                        (part, failure) -> {
+                            if (failure != null || pending.isRevoked.getAsBoolean()) {
+                                closeChannel();
+                                return;
+                            }
+                            pending.response = previous.encodeNextPart(part);
+                            connection.responseMemory.addBytes(estimateBytes(pending.response));
+                            writeResponses();
+                        },
+                        channel.eventLoop());
     }
 
     private void updateReading() {

@@ -9,13 +9,20 @@ import io.seatlog.api.Status;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable HTTP response, which any number of requests can share.
  *
  * @param headers by lower-case name
+ * @param remainder continues the body of a response that is not shared
  */
-public record Response(HttpResponseStatus status, String contentType, ByteString body, Map<String, String> headers) {
+public record Response(
+        HttpResponseStatus status,
+        String contentType,
+        ByteString body,
+        Map<String, String> headers,
+        BodyPart.@Nullable Source remainder) {
     static final String ENTITY_TAG_HEADER = "etag";
 
     static final String CACHE_CONTROL_HEADER = "cache-control";
@@ -24,6 +31,14 @@ public record Response(HttpResponseStatus status, String contentType, ByteString
 
     public Response {
         headers = Map.copyOf(headers);
+    }
+
+    public Response(HttpResponseStatus status, String contentType, ByteString body, Map<String, String> headers) {
+        this(status, contentType, body, headers, null);
+    }
+
+    public static Response createJsonStream(BodyPart firstPart) {
+        return new Response(HttpResponseStatus.OK, "application/json", firstPart.bytes(), Map.of(), firstPart.next());
     }
 
     public static Response createContent(String contentType, ByteString body) {
@@ -56,7 +71,7 @@ public record Response(HttpResponseStatus status, String contentType, ByteString
     public Response withHeader(String name, String value) {
         var newHeaders = new HashMap<>(headers);
         newHeaders.put(name, value);
-        return new Response(status, contentType, body, newHeaders);
+        return new Response(status, contentType, body, newHeaders, remainder);
     }
 
     /** Replaces the policy of a route that permits caching. */

@@ -15,6 +15,7 @@ import io.seatlog.server.access.Caller;
 import io.seatlog.server.connection.EpochCheck;
 import io.seatlog.server.connection.ResponseStream;
 import io.seatlog.server.connection.TransferLimiter;
+import io.seatlog.server.http.OutgoingResponse.Framing;
 import io.seatlog.server.submission.InvalidInputException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -194,14 +195,18 @@ public final class Router {
         HttpRequest head = match.head();
         CachePolicy policy =
                 response.status().equals(HttpResponseStatus.OK) ? match.route().cachePolicy() : CachePolicy.NO_STORE;
-        boolean keepAlive = HttpUtil.isKeepAlive(head);
+        Framing framing = response.remainder() == null
+                ? Framing.LENGTH
+                : head.protocolVersion().isKeepAliveDefault() ? Framing.CHUNKS : Framing.CLOSE;
+        boolean keepAlive = HttpUtil.isKeepAlive(head) && framing != Framing.CLOSE;
         return OutgoingResponse.encodeResponse(
                 policy == CachePolicy.NO_STORE ? response : applyEntityTag(head, response),
                 policy,
                 keepAlive == head.protocolVersion().isKeepAliveDefault()
                         ? List.of()
                         : List.of(keepAlive ? "connection: keep-alive" : HttpConnection.CLOSE_HEADER),
-                head.method().equals(HttpMethod.HEAD));
+                head.method().equals(HttpMethod.HEAD),
+                framing);
     }
 
     private static Response applyEntityTag(HttpRequest head, Response response) {
