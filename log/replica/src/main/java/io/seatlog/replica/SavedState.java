@@ -10,14 +10,13 @@ import io.seatlog.command.StateMachine;
 import io.seatlog.command.UndeterminedCommand;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointStore;
-import io.seatlog.core.execution.OfflineExecutor;
+import io.seatlog.core.execution.OfflineEpochExecutor;
 import io.seatlog.core.execution.Snapshot;
-import io.seatlog.core.execution.StoredHistory;
+import io.seatlog.core.execution.StoredEpochs;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
-import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.storage.CorruptedStorageException;
 import io.seatlog.storage.Disk;
@@ -72,27 +71,23 @@ public final class SavedState {
      */
     public static ReplayedState replayLogs(
             ReplicaOptions options, List<Path> dataDirectories, StateMachine stateMachine, boolean assumesIdlePeers) {
-        List<StoredHistory> histories = new ArrayList<>();
+        List<StoredEpochs> directories = new ArrayList<>();
         Set<Epoch> firstEpochs = new HashSet<>();
         for (Path dataDirectory : dataDirectories) {
             try (var disk = openDisk(dataDirectory)) {
                 CoreConfig config = findOwner(disk, options);
                 firstEpochs.add(config.getEpoch());
-                histories.add(readFiles(disk, config));
+                directories.add(readFiles(disk, config));
             }
         }
         checkArgument(firstEpochs.size() == 1, "%s were created with different cluster versions", dataDirectories);
         var applier =
                 new CommandApplier(stateMachine, options.createCoreConfig().retryWindowMicros());
-        var executor = new OfflineExecutor(histories);
-        EpochState epochState = histories.getFirst().getEpochState();
-        Epoch epoch = epochState.openingSeal() == null
-                ? Iterables.getOnlyElement(firstEpochs)
-                : epochState.openingSeal().successor();
-        if (epochState.openingSeal() != null || epoch.clusterVersion() != Epoch.FIRST_CLUSTER_VERSION) {
-            stateMachine.startEpoch(epoch);
-        }
-        long watermark = executor.executeInstances(applier, assumesIdlePeers);
+        var executor = new OfflineEpochExecutor(
+                Iterables.getOnlyElement(firstEpochs), stateMachine, applier, assumesIdlePeers);
+        executor.executeEpochs(directories);
+        Epoch epoch = executor.getEpoch();
+        long watermark = executor.getWatermark();
         checkArgument(watermark > Proposal.STALENESS_BOUND_MICROS, "no replica has served from %s", dataDirectories);
         return new ReplayedState(
                 new Backup(watermark, applier.captureSnapshot(), epoch.capacity(), epoch.clusterVersion()),
@@ -109,7 +104,7 @@ public final class SavedState {
     }
 
     /** Applies the checks of a start, except those of the position marker. */
-    private static StoredHistory readFiles(Disk disk, CoreConfig config) {
+    private static StoredEpochs readFiles(Disk disk, CoreConfig config) {
         var decoder = new EnvelopeDecoder(config.getReplicaCount());
         var replay = new LogReplay(
                 config,
@@ -136,21 +131,7 @@ public final class SavedState {
         Snapshot snapshot = saved == null
                 ? null
                 : saved.snapshot().withParts(List.copyOf(saved.snapshot().applierParts()));
-        Epoch epoch = replay.getCore().getConfig().getEpoch();
-        checkArgument(
-                epoch.number()
-                        == (snapshot == null
-                                ? Epoch.FIRST_NUMBER
-                                : snapshot.epochState().getNumber()),
-                "%s has no snapshot of its epoch %s yet. %s",
-                disk,
-                epoch.number(),
-                replay.needsEarlierEpoch() ? "Start and stop its replica, which saves one" : "Leave it out");
-        return new StoredHistory(
-                disk.toString(),
-                epoch.members().size(),
-                snapshot,
-                recordsByEpoch.lastEntry().getValue());
+        return new StoredEpochs(disk.toString(), snapshot, recordsByEpoch);
     }
 
     /** The log can hold a whole retry window of commands that its snapshot reflects. */

@@ -68,7 +68,7 @@ public final class OfflineExecutor {
         this.histories = histories;
         latest = Collections.max(histories, Comparator.comparingLong(StoredHistory::getSnapshotWatermark));
         latestSnapshot = latest.snapshot;
-        histories.forEach(history -> history.checkSameEpochAs(latest));
+
         decidedByCoordinator = Stream.generate(IntervalSet::new)
                 .limit(latest.decidedByCoordinator.size())
                 .toList();

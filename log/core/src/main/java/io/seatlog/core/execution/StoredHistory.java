@@ -15,14 +15,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The snapshot and the logged decisions of one data directory. */
+/** The snapshot and the logged decisions of one data directory in one epoch. */
 public final class StoredHistory {
     final @Nullable Snapshot snapshot;
     final List<IntervalSet> decidedByCoordinator;
@@ -43,19 +42,8 @@ public final class StoredHistory {
         return snapshot == null ? 0 : snapshot.watermark();
     }
 
-    public EpochState getEpochState() {
+    EpochState getEpochState() {
         return snapshot == null ? EpochState.FIRST : snapshot.epochState();
-    }
-
-    void checkSameEpochAs(StoredHistory latest) {
-        checkArgument(
-                Objects.equals(
-                        getEpochState().openingSeal(), latest.getEpochState().openingSeal()),
-                "%s is in epoch %s, but %s in epoch %s; leave out the earlier one",
-                name,
-                getEpochState().getNumber(),
-                latest.name,
-                latest.getEpochState().getNumber());
     }
 
     /** Histories fork if a whole cluster runs again from old copies. A merge would then drop or change results. */
