@@ -19,7 +19,7 @@ Only the last was built.
 An addition costs two epochs, and so two pauses. The voters propose the second by themselves, 2 s apart in the order of their indexes.
 
 A learner has the final state with the voters, so it can found the next epoch. It has no incarnation, and a number on its disk would return with a rollback
-(`promotion.pml -DNONCE_ON_DISK`). So the seal names a nonce of its process; after a restart it rejoins.
+(`promotion.pml -DNONCE_WITHOUT_MARKER`). So the seal names a nonce of its process; after a restart it rejoins.
 
 Certificates are issued after the first epoch has started. Before that another newcomer can get the same ID.
 

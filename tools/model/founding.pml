@@ -2,13 +2,13 @@
  * Retiring a sealed epoch and founding the next. The old epoch is {0, 1, 2} and the new one {0, 1, 3}, each with f = 1.
  * Consensus and the rejoin within an epoch are abstract. Messages may arrive at any time after they are sent, or never.
  * A disk is wiped or rolled back, with or without a reboot, while no other member of either epoch has lost records.
+ * A process can restart at any time, and its executor then takes any time to reach the state that its files determine.
  *
- * Planted bugs: -DFOUND_TWICE, -DFOUND_UNVERIFIED, -DLEAVE_ALONE, -DREMOVED_LEAVES_EARLY, -DREUSE_ID.
+ * Planted bugs: -DFOUND_TWICE, -DFOUND_UNVERIFIED, -DLEAVE_ALONE, -DLEAVE_ON_TIMER, -DREMOVED_LEAVES_EARLY, -DREUSE_ID.
  */
 #define COUNT 4
 #define REMOVED 2
 #define NEWCOMER 3
-#define NOT_NAMED 9
 #define MAX_FAULT_COUNT 2
 
 mtype = { OLD, NEW, STOPPED, CURRENT, UNVERIFIED, LOST };
@@ -16,18 +16,16 @@ mtype = { OLD, NEW, STOPPED, CURRENT, UNVERIFIED, LOST };
 typedef Disk {
     mtype epoch;
     mtype state;
-    byte incarnation;
-    bool hasOldVotes;   /* the votes that decided the old epoch's commands */
-    bool hasFinalState; /* or a later one */
+    bool hasRejoinedLate; /* its last rejoin has learned beyond the end of the old epoch */
+    bool hasOldVotes;     /* the votes that decided the old epoch's commands */
+    bool hasFinalState;   /* the files determine it, or a later one */
     bool hasNewVotes
 }
 
 Disk disks[COUNT], backups[COUNT];
 
-/* Within the old epoch: the highest incarnation that a quorum has stored. */
-byte storedIncarnations[COUNT];
-
-byte founders[COUNT] = NOT_NAMED;
+/* In memory: whether the executor has the final state. */
+bool hasExecuted[COUNT];
 bool isSealed, isNoticeSent;
 bool hasReported[COUNT];
 byte faultCount;
@@ -47,7 +45,7 @@ bool hasVoted[COUNT], hasLostRecords[COUNT];
 inline copyDisk(target, source) {
     target.epoch = source.epoch;
     target.state = source.state;
-    target.incarnation = source.incarnation;
+    target.hasRejoinedLate = source.hasRejoinedLate;
     target.hasOldVotes = source.hasOldVotes;
     target.hasFinalState = source.hasFinalState;
     target.hasNewVotes = source.hasNewVotes
@@ -59,19 +57,22 @@ inline startNewEpoch() {
 #if defined(FOUND_TWICE)
     :: disks[i].state == CURRENT
 #elif defined(FOUND_UNVERIFIED)
-    :: disks[i].state != LOST && founders[i] == disks[i].incarnation -> disks[i].state = CURRENT
+    :: disks[i].state != LOST && !disks[i].hasRejoinedLate -> disks[i].state = CURRENT
 #else
-    :: disks[i].state == CURRENT && founders[i] == disks[i].incarnation
+    :: disks[i].state == CURRENT && !disks[i].hasRejoinedLate
 #endif
     :: else -> disks[i].state = (disks[i].state == LOST -> LOST : UNVERIFIED)
     fi;
     disks[i].epoch = NEW;
+    disks[i].hasFinalState = hasExecuted[i];
+    hasExecuted[i] = false;
     isNoticeSent = true
 }
 
 inline loseRecords() {
     faultCount++;
     hasLostRecords[i] = true;
+    hasExecuted[i] = false;
     if
     :: copyDisk(disks[i], backups[i]);
         /* The position marker exposes the rollback, unless a reboot has erased it. */
@@ -81,7 +82,7 @@ inline loseRecords() {
         fi
     :: disks[i].epoch = OLD;
         disks[i].state = LOST;
-        disks[i].incarnation = 0;
+        disks[i].hasRejoinedLate = false;
         disks[i].hasOldVotes = false;
         disks[i].hasFinalState = false;
         disks[i].hasNewVotes = false
@@ -90,26 +91,33 @@ inline loseRecords() {
 
 inline stepInOldEpoch() {
     if
-    /* The reply to the query that precedes the seal. */
-    :: !isSealed && i < REMOVED && disks[i].state == CURRENT -> founders[i] = disks[i].incarnation
-    :: !isSealed && founders[0] != NOT_NAMED && founders[1] != NOT_NAMED && OLD_VOTER_COUNT >= 2 -> isSealed = true
+    :: !isSealed && IS_OLD_VOTER(0) && IS_OLD_VOTER(1) -> isSealed = true
     /* A rejoin needs n-f verified peers, or all replicas. */
     :: i != NEWCOMER && disks[i].state != CURRENT && (OLD_VOTER_COUNT >= 2 || OLD_MEMBER_COUNT == 3) ->
-        storedIncarnations[i]++;
-        disks[i].incarnation = storedIncarnations[i];
         disks[i].state = CURRENT;
         disks[i].hasOldVotes = true;
         /* It decides all up to the highest limit, which is past the end once any replica has got there. */
         disks[i].hasFinalState = disks[i].hasFinalState || hasReported[0] || hasReported[1];
+        if
+        :: disks[i].hasRejoinedLate = hasReported[0] || hasReported[1]
+        :: disks[i].hasRejoinedLate = isSealed
+        fi;
         hasLostRecords[i] = hasVoted[i]
     :: isSealed && i != NEWCOMER && OLD_VOTER_COUNT >= 2 -> disks[i].hasFinalState = true
-    :: disks[i].hasFinalState -> hasReported[i] = true
+    :: disks[i].hasFinalState -> hasExecuted[i] = true
+    :: hasExecuted[i] -> hasReported[i] = true
+    /* A restart. */
+    :: hasExecuted[i] = false
 #ifdef LEAVE_ALONE
-    :: i < REMOVED && disks[i].hasFinalState -> startNewEpoch()
+    :: i < REMOVED && hasExecuted[i] -> startNewEpoch()
 #else
-    :: i < REMOVED && disks[i].hasFinalState && hasReported[0] && hasReported[1] -> startNewEpoch()
+    :: i < REMOVED && hasExecuted[i] && hasReported[0] && hasReported[1] -> startNewEpoch()
 #endif
+#ifdef LEAVE_ON_TIMER
     :: isNoticeSent && i != REMOVED -> startNewEpoch()
+#else
+    :: isNoticeSent && i != REMOVED && hasExecuted[i] == disks[i].hasFinalState -> startNewEpoch()
+#endif
 #ifdef REUSE_ID
     :: isNoticeSent && i == REMOVED -> disks[i].epoch = NEW
 #endif

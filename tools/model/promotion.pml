@@ -1,9 +1,9 @@
 /*
  * Promoting learners. The old epoch has the voter 0 and the learners 1 and 2; the new one has three voters and f = 1.
- * Consensus and the rejoin are abstract, as in founding.pml. A learner can restart at any time, and one disk at a time is
- * wiped or rolled back.
+ * Consensus and the rejoin are abstract, as in founding.pml. A learner can reboot at any time, and one disk at a time is
+ * wiped or rolled back. A restart whose log reaches the position marker changes nothing.
  *
- * Planted bugs: -DANY_LEARNER_FOUNDS, -DNONCE_ON_DISK, -DLEAVE_ALONE.
+ * Planted bugs: -DANY_LEARNER_FOUNDS, -DNONCE_WITHOUT_MARKER, -DLEAVE_ALONE.
  */
 #define COUNT 3
 #define VOTER 0
@@ -18,7 +18,7 @@ typedef Disk {
 
 Disk disks[COUNT], backups[COUNT];
 
-/* A number that only one process has; 0 in the seal while the learner has not answered. */
+/* Stored, but replaced at every start that the marker does not confirm; 0 in the seal while the learner has not answered. */
 byte nonces[COUNT] = 1, sealedNonces[COUNT];
 bool isSealed, isNoticeSent;
 bool hasReported[COUNT];
@@ -48,15 +48,15 @@ inline startNewEpoch() {
     isNoticeSent = true
 }
 
-inline restartProcess() {
+inline eraseMarker() {
     faultCount++;
-#ifndef NONCE_ON_DISK
+#ifndef NONCE_WITHOUT_MARKER
     nonces[i]++
 #endif
 }
 
 inline loseRecords() {
-    restartProcess();
+    eraseMarker();
     hasLostRecords[i] = true;
     if
     :: copyDisk(disks[i], backups[i])
@@ -106,7 +106,7 @@ active proctype cluster() {
         :: !disks[i].isInNewEpoch -> stepInOldEpoch()
         :: disks[i].isInNewEpoch -> stepInNewEpoch()
         :: i == 1 -> copyDisk(backups[i], disks[i])
-        :: faultCount < MAX_FAULT_COUNT && i != VOTER -> restartProcess()
+        :: faultCount < MAX_FAULT_COUNT && i != VOTER -> eraseMarker()
         /* The old epoch tolerates no loss of its only voter. */
         :: faultCount < MAX_FAULT_COUNT && !ANY_LOSS && (i != VOTER || isNoticeSent) -> loseRecords()
         :: skip

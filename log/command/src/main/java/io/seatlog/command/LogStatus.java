@@ -48,7 +48,7 @@ public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric
                 state,
                 suspectedReplicas.stream().map(epoch::getMemberId).toList(),
                 metrics,
-                formatNotices(epoch.members().stream()
+                formatNotices(epoch.listReplicas().stream()
                         .map(member -> "replica #" + member.id())
                         .toList()));
     }

@@ -58,7 +58,7 @@ final class LogReplay {
         return core;
     }
 
-    /** Whether the state at the start of the last epoch is in no snapshot yet, but follows from the earlier records. */
+    /** Whether the state at the start of the last epoch is in no snapshot yet, but may follow from the earlier records. */
     boolean needsEarlierEpoch() {
         return needsEarlierEpoch;
     }
@@ -124,8 +124,11 @@ final class LogReplay {
                     "the log is truncated within epoch %d, but the snapshot is missing or older"
                             .formatted(lastEpochNumber));
         }
+        // Release 0.5.0 logged hasState as false if its executor was late, although the records determine the state.
+        needsEarlierEpoch = hasState
+                || (lastEpochNumber == core.getConfig().getEpoch().number() + 1
+                        && core.isDecidedThrough(seal.getEndMicros()));
         core = new ReplicaCore(core.getConfig().enterEpoch(seal), null, seed);
-        needsEarlierEpoch = hasState;
     }
 
     /** An unexplained failure is not damage: a bug in the replay would move the files of every replica aside. */

@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The virtual time that the machine's {@link Bottleneck} adds in one process. */
+/** The virtual time that the machine's {@link Bottleneck} and its slow restores add in one process. */
 final class BottleneckCosts {
     private final Machine machine;
     private final Map<InstanceId, Integer> undecidedCommandCounts = new HashMap<>();
@@ -32,6 +32,15 @@ final class BottleneckCosts {
     }
 
     long computeStepMicros(Stage.Kind kind, List<?> items) {
+        boolean isSlowRestore = machine.restoreMicros > 0
+                && kind == Stage.Kind.EXECUTOR
+                && items.stream()
+                        .flatMap(item -> ((QueuedInputs) item).inputs().stream())
+                        .anyMatch(ExecutorInput.RestoreSnapshot.class::isInstance);
+        return (isSlowRestore ? machine.restoreMicros : 0) + computeBottleneckMicros(kind, items);
+    }
+
+    private long computeBottleneckMicros(Stage.Kind kind, List<?> items) {
         Bottleneck bottleneck = machine.bottleneck;
         if (bottleneck == null) {
             return 0;

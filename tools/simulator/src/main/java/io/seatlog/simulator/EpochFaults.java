@@ -10,9 +10,12 @@ import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
 import io.seatlog.storage.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Injects faults at random times and at the steps of a seal. No epoch gets more than its f members with lost records. */
 final class EpochFaults {
@@ -25,10 +28,22 @@ final class EpochFaults {
         LOSSY_LINKS,
         WIPE,
         ROLLBACK,
+        SLOW_RESTORE,
         OLD_BINARY
     }
 
+    /** Faults of several hosts that need a particular step of a change, and that independent faults would hardly ever combine. */
+    enum Sequence {
+        /** All but the first member of an epoch crash before they start it. That one loses its disk while they restore. */
+        CRASH_DURING_CHANGE,
+        /** One member stays down from now on. After f has risen, the others return to their present disks, and are cut off with it. */
+        ROLLBACK_AFTER_GROWTH
+    }
+
     private static final int ALL_HOSTS = (1 << EpochCluster.MAX_HOST_COUNT) - 1;
+
+    private static final long MAX_RESTORE_MICROS = 12 * SECOND;
+    private static final long ISOLATION_MICROS = 12 * SECOND;
 
     private final EpochCluster cluster;
     private final EpochOperator operator;
@@ -37,6 +52,9 @@ final class EpochFaults {
     private final List<Kind> kinds = new ArrayList<>();
     private final Map<Integer, List<SimulatedDisk>> imagesByHost = new HashMap<>();
     private final double stepFaultProbability;
+    private final Set<Sequence> sequences = EnumSet.noneOf(Sequence.class);
+    private long latestStartedNumber = Epoch.FIRST_NUMBER;
+    private long sequenceEndMicros;
     private int startedCount;
     private boolean isHealed;
 
@@ -51,10 +69,20 @@ final class EpochFaults {
             }
         }
         stepFaultProbability = random.chooseValue(0.03, 0.1, 0.3);
+        for (Sequence sequence : Sequence.values()) {
+            if (random.drawBoolean(0.3)) {
+                sequences.add(sequence);
+            }
+        }
     }
 
     void startFaults() {
-        cluster.observer.setStepListener(memberId -> {
+        cluster.observer.setStepListener((memberId, step) -> {
+            if (step == EpochObserver.Event.START_SYNCED
+                    && cluster.epochs.getLatestEpoch().number() > latestStartedNumber) {
+                latestStartedNumber = cluster.epochs.getLatestEpoch().number();
+                context.scheduler().schedule(0, () -> startSequences(cluster.hosts.get(memberId)));
+            }
             if (random.drawBoolean(stepFaultProbability)) {
                 EpochHost target =
                         random.drawBoolean(0.6) ? cluster.hosts.get(memberId) : random.chooseElement(cluster.hosts);
@@ -64,6 +92,17 @@ final class EpochFaults {
         });
         repeatFaults(random.chooseValue(4 * SECOND, 20 * SECOND, 60 * SECOND));
         repeatMaintenance();
+        if (sequences.contains(Sequence.ROLLBACK_AFTER_GROWTH)) {
+            operator.preferGrowth();
+            if (random.drawBoolean(0.3)) {
+                context.scheduler().schedule(random.drawUniform(0, 2 * SECOND), this::prepareRollback);
+            }
+        }
+    }
+
+    /** Returns for how long the faults must go on, so that a retired epoch would have the time to serve. */
+    long getRemainingSequenceMicros() {
+        return Math.max(0, sequenceEndMicros - context.getTime());
     }
 
     /** Ends all faults, and starts every member with the newest binary. */
@@ -71,6 +110,7 @@ final class EpochFaults {
         isHealed = true;
         cluster.network.healLinks(new Topology(ALL_HOSTS));
         for (EpochHost host : cluster.hosts) {
+            host.restoreMicros = 0;
             EpochProcess process = host.getProcess();
             if (process != null) {
                 process.setStalled(-1, false);
@@ -89,13 +129,14 @@ final class EpochFaults {
                 .filter(epoch -> epoch.number() >= latest.number())
                 .map(Epoch::promoteLearners)
                 .toList());
-        boolean isTolerated = epochs.stream().allMatch(epoch -> {
-            boolean isRetired = epoch.number() < latest.number();
-            int exposedMask = newMask & EpochChecker.getMemberMask(epoch) & (isRetired ? removedMask : -1);
-            return Integer.bitCount(exposedMask) <= epoch.maxFailures() || (isRetired && hasWitness(epoch, host));
-        });
-
-        if (!isTolerated) {
+        epochs.removeIf(epoch -> Integer.bitCount(newMask & EpochChecker.getMemberMask(epoch)) <= epoch.maxFailures());
+        boolean isRemoved = (removedMask >> host.index & 1) != 0;
+        // No protocol can tell an epoch without any intact current member from one that has lost power.
+        boolean needsConfiguration = epochs.stream()
+                .anyMatch(epoch -> (EpochChecker.getMemberMask(epoch) & ~newMask & ~removedMask) == 0
+                        && (EpochChecker.getMemberMask(epoch) >> host.index & 1) != 0
+                        && !hasWitness(epoch, host));
+        if (epochs.stream().anyMatch(epoch -> epoch.number() >= latest.number()) || (needsConfiguration && isRemoved)) {
             return false;
         }
         cluster.observer.lostMask = newMask;
@@ -103,11 +144,11 @@ final class EpochFaults {
         host.stopProcess();
         host.disk = disk;
         host.disk.crash();
-        if ((removedMask >> host.index & 1) == 0) {
+        if (isRemoved) {
+            cluster.observer.coverage.addCount(EpochObserver.Event.REMOVED_MEMBER_RETURNED, 1);
+        } else if (needsConfiguration || random.drawBoolean(0.2)) {
             host.unlistedMask = removedMask;
             host.configuredEpochNumber = latest.number();
-        } else {
-            cluster.observer.coverage.addCount(EpochObserver.Event.REMOVED_MEMBER_RETURNED, 1);
         }
         return true;
     }
@@ -119,6 +160,71 @@ final class EpochFaults {
                 .filter(host -> host.index != exceptedHost.index)
                 .anyMatch(host -> Math.max(host.configuredEpochNumber, cluster.observer.loggedEpochNumbers[host.index])
                         > retired.number());
+    }
+
+    private void startSequences(EpochHost firstHost) {
+        if (isHealed) {
+            return;
+        }
+        if (sequences.contains(Sequence.CRASH_DURING_CHANGE) && random.drawBoolean(0.4)) {
+            crashDuringChange(firstHost);
+        } else if (sequences.contains(Sequence.ROLLBACK_AFTER_GROWTH)
+                && !cluster.epochs.getLatestEpoch().getLearners().isEmpty()) {
+            context.scheduler().schedule(random.drawUniform(0, SECOND), this::prepareRollback);
+        }
+    }
+
+    private void crashDuringChange(EpochHost firstHost) {
+        cluster.observer.coverage.addCount(Sequence.CRASH_DURING_CHANGE, 1);
+        for (EpochHost host : cluster.hosts) {
+            if (host.index != firstHost.index && host.getProcess() != null) {
+                host.stopProcess();
+                host.restoreMicros = random.drawUniform(0, MAX_RESTORE_MICROS);
+                context.scheduler().schedule(random.drawUniform(0, SECOND), host::startProcess);
+            }
+        }
+        context.scheduler().schedule(random.drawUniform(0, 4 * SECOND), () -> {
+            if (!isHealed) {
+                injectFault(firstHost, random.chooseValue(Kind.WIPE, Kind.ROLLBACK));
+            }
+        });
+    }
+
+    private void prepareRollback() {
+        Epoch epoch = cluster.epochs.getLatestEpoch();
+        List<EpochHost> hosts = cluster.listMembers();
+        Map<EpochHost, SimulatedDisk> images = new LinkedHashMap<>();
+        hosts.forEach(host -> images.put(host, host.disk.copy()));
+        for (int count = 0; count < epoch.maxFailures() && !isHealed; count++) {
+            EpochHost staleHost = random.chooseElement(hosts);
+            staleHost.stopProcess();
+            images.remove(staleHost);
+        }
+        rollBackAfterGrowth(epoch, images, context.getTime() + 15 * SECOND);
+    }
+
+    private void rollBackAfterGrowth(Epoch epoch, Map<EpochHost, SimulatedDisk> images, long deadline) {
+        if (isHealed) {
+            return;
+        }
+        if (cluster.epochs.getConfirmedEpoch().maxFailures() > epoch.maxFailures()) {
+            cluster.observer.coverage.addCount(Sequence.ROLLBACK_AFTER_GROWTH, 1);
+            sequenceEndMicros = context.getTime() + ISOLATION_MICROS;
+            int memberMask = EpochChecker.getMemberMask(epoch);
+            addImpairment(Effect.DROP, memberMask, ~memberMask, Message.class, 1, ISOLATION_MICROS);
+            addImpairment(Effect.DROP, ~memberMask, memberMask, Message.class, 1, ISOLATION_MICROS);
+            images.forEach((host, image) -> {
+                if (replaceDisk(host, random.drawBoolean(0.8) ? image : new SimulatedDisk(random.drawLong()))) {
+                    host.cutPower();
+                }
+            });
+        } else if (context.getTime() < deadline) {
+            context.scheduler().schedule(SECOND, () -> rollBackAfterGrowth(epoch, images, deadline));
+            return;
+        }
+        // A notice that is still in transit would end the sequence.
+        epoch.members()
+                .forEach(member -> context.scheduler().schedule(SECOND, cluster.hosts.get(member.id())::startProcess));
     }
 
     private void repeatFaults(long maxGapMicros) {
@@ -155,7 +261,7 @@ final class EpochFaults {
             } else if (isHealed && !isRemoved) {
                 host.startProcess();
             }
-            if (!isHealed && kinds.contains(Kind.ROLLBACK) && random.drawBoolean(0.2)) {
+            if (!isHealed && random.drawBoolean(0.2)) {
                 imagesByHost.computeIfAbsent(host.index, _ -> new ArrayList<>()).add(host.disk.copy());
             }
         }
@@ -163,10 +269,12 @@ final class EpochFaults {
     }
 
     private void injectFault(EpochHost host) {
-        if (isHealed || kinds.isEmpty()) {
-            return;
+        if (!isHealed && !kinds.isEmpty()) {
+            injectFault(host, random.chooseElement(kinds));
         }
-        Kind kind = random.chooseElement(kinds);
+    }
+
+    private void injectFault(EpochHost host, Kind kind) {
         long durationMicros = random.drawLogUniform(5 * MILLISECOND, 4 * SECOND);
         host.printEvent("gets " + kind);
         cluster.observer.coverage.addCount(kind, 1);
@@ -193,6 +301,10 @@ final class EpochFaults {
                         && random.drawBoolean(0.5)) {
                     host.cutPower();
                 }
+            }
+            case SLOW_RESTORE -> {
+                host.stopProcess();
+                host.restoreMicros = random.drawUniform(0, MAX_RESTORE_MICROS);
             }
             case OLD_BINARY -> {
                 host.stopProcess();

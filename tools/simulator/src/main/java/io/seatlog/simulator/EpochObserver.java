@@ -7,7 +7,10 @@ import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.Membership;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.Seal;
-import java.util.function.IntConsumer;
+import io.seatlog.storage.SimulatedDisk;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** Shows the checkers everything that a replica of any epoch makes durable or reveals, and reports the steps of a seal. */
 final class EpochObserver {
@@ -29,6 +32,8 @@ final class EpochObserver {
         REMOVED_MEMBER_RETURNED
     }
 
+    private record Report(long epochNumber, SimulatedDisk disk) {}
+
     final Coverage coverage = new Coverage();
     final History history;
     final ExecutionChecker executions;
@@ -42,7 +47,10 @@ final class EpochObserver {
     final long[] loggedEpochNumbers = new long[EpochCluster.MAX_HOST_COUNT];
 
     private final Context context;
-    private IntConsumer stepListener = _ -> {};
+    /** By host, the last report of a final state. */
+    private final Map<Integer, Report> reports = new HashMap<>();
+
+    private BiConsumer<Integer, Event> stepListener = (_, _) -> {};
     private int reachedMask;
 
     EpochObserver(Context context, EpochBug bug) {
@@ -54,8 +62,8 @@ final class EpochObserver {
         bugs = new EpochBugInjector(bug, epochs);
     }
 
-    /** @param listener receives the ID of the member that has taken a step */
-    void setStepListener(IntConsumer listener) {
+    /** @param listener receives the ID of the member that has taken a step, and that step */
+    void setStepListener(BiConsumer<Integer, Event> listener) {
         stepListener = listener;
     }
 
@@ -84,6 +92,7 @@ final class EpochObserver {
                     Event.LEARNER_FOUNDED,
                     isFounder && started.seal().learnerNonces().containsKey(host.index) ? 1 : 0);
             loggedEpochNumbers[host.index] = record.epoch().number();
+            checkStateIsKept(host, started);
             coverage.addCount(Event.STARTED_WITHOUT_STATE, started.hasState() ? 0 : 1);
             reachedMask &= ~(1 << host.index);
             reportStep(host, Event.START_SYNCED);
@@ -95,15 +104,29 @@ final class EpochObserver {
         if (envelope.epoch().number() == epochs.getLatestEpoch().number() && EpochChecker.isSentByVoter(envelope)) {
             lostMask &= ~(1 << host.index);
         }
-        if ((reachedMask >> host.index & 1) == 0
-                && envelope.messages().stream().anyMatch(Message.SealReached.class::isInstance)) {
-            reachedMask |= 1 << host.index;
-            reportStep(host, Event.SEAL_REACHED);
+        if (envelope.messages().stream().anyMatch(Message.SealReached.class::isInstance)) {
+            reports.put(host.index, new Report(envelope.epoch().number(), host.disk));
+            if ((reachedMask >> host.index & 1) == 0) {
+                reachedMask |= 1 << host.index;
+                reportStep(host, Event.SEAL_REACHED);
+            }
+        }
+    }
+
+    /** The retirement of an epoch counts each report as a copy of its final state. */
+    private void checkStateIsKept(Machine host, Message.EpochStarted started) {
+        long previousNumber = started.seal().successor().number() - 1;
+        if (!started.hasState() && new Report(previousNumber, host.disk).equals(reports.get(host.index))) {
+            throw new Violation(
+                    Violation.Property.FOUNDING,
+                    "R%d discards the final state of epoch %d, which it has reported",
+                    host.index,
+                    previousNumber);
         }
     }
 
     private void reportStep(Machine host, Event step) {
         coverage.addCount(step, 1);
-        stepListener.accept(host.index);
+        stepListener.accept(host.index, step);
     }
 }

@@ -17,12 +17,15 @@ import java.util.function.Consumer;
 
 /** Requests changes of the epoch, often two at once, and checks the answers against the epochs that start. */
 final class EpochOperator {
+    private static final int MAX_MEMBER_COUNT = 7;
+
     private record Answer(Epoch requested, ChangeResult result) {}
 
     private final EpochCluster cluster;
     private final SeededRandom random;
     private final List<Epoch> requests = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
+    private double growthProbability;
     private boolean isStopped;
 
     EpochOperator(EpochCluster cluster) {
@@ -40,6 +43,11 @@ final class EpochOperator {
                 startChanges();
             }
         });
+    }
+
+    /** Makes most changes raise f, until there are seven members. */
+    void preferGrowth() {
+        growthProbability = 0.8;
     }
 
     void stopChanges() {
@@ -124,6 +132,14 @@ final class EpochOperator {
 
     private Epoch drawSuccessor(Epoch epoch) {
         Epoch successor = epoch.createSuccessor();
+        if (random.drawBoolean(growthProbability)
+                && epoch.members().size() + 2 <= MAX_MEMBER_COUNT
+                && epoch.nextMemberId() + 2 <= EpochCluster.MAX_HOST_COUNT) {
+            List<Member> members = new ArrayList<>(epoch.members());
+            members.add(new Member(epoch.nextMemberId()));
+            members.add(new Member(epoch.nextMemberId() + 1));
+            return epoch.getLearners().isEmpty() ? planMembers(epoch, members) : successor.promoteLearners();
+        }
         if (random.drawBoolean(0.2)) {
             return random.drawBoolean(0.7)
                     ? successor.withClusterVersion(epoch.clusterVersion() + 1)
@@ -137,7 +153,7 @@ final class EpochOperator {
             members.remove(random.drawIndex(members.size()));
         }
         int endId = Math.min(EpochCluster.MAX_HOST_COUNT, epoch.nextMemberId() + random.chooseValue(0, 1, 1, 2));
-        for (int id = epoch.nextMemberId(); id < endId && members.size() < 7; id++) {
+        for (int id = epoch.nextMemberId(); id < endId && members.size() < MAX_MEMBER_COUNT; id++) {
             members.add(new Member(id));
         }
         return planMembers(epoch, members);

@@ -160,6 +160,7 @@ final class EpochSimulation {
         startLoad();
         context.scheduler().advanceTime(context.scenario().faultPhaseMicros());
         operator.stopChanges();
+        context.scheduler().advanceTime(faults.getRemainingSequenceMicros());
         faults.healAll();
         if (!context.scheduler().runUntil(this::areAllMembersServing, RECOVERY_TIMEOUT)) {
             trustCurrentDisks();

@@ -18,6 +18,8 @@ abstract class Machine implements PositionMarker {
     SimulatedDisk disk;
     long clockOffsetMicros;
     long extraSyncMicros;
+    /** How long the executor takes to restore a snapshot, as with a large state. */
+    long restoreMicros;
 
     /** Applies from the next start. A run at a fraction of the real rates uses that fraction of the default. */
     int admissionStep = CoreConfig.DEFAULT_ADMISSION_STEP;

@@ -10,6 +10,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Member;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
+import io.seatlog.command.Promotion;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
@@ -117,8 +118,9 @@ class EpochChangeTest {
         });
     }
 
-    @Test
-    void promotionSurvivesTheRestartOfAllLearnersAfterItsSeal() {
+    @ParameterizedTest
+    @CsvSource({"false, 2", "true, 0"})
+    void promotionSurvivesTheRestartOfAllLearnersAfterItsSeal(boolean isReboot, long expectedFounderCount) {
         runScript(1, () -> {
             requestChange(0, planMembers(0, 1, 2));
             for (EpochHost learner : List.of(getHost(1), getHost(2))) {
@@ -128,11 +130,200 @@ class EpochChangeTest {
             }
             waitUntil(() -> getEpoch().number() == 2 && cluster.epochs.isSealed());
             cluster.hosts.forEach(EpochHost::stopProcess);
+            if (isReboot) {
+                List.of(getHost(1), getHost(2)).forEach(EpochHost::cutPower);
+            }
             cluster.hosts.forEach(EpochHost::startProcess);
             waitUntil(simulation::areAllMembersServing);
 
             assertThat(cluster.observer.coverage.getCounts().getOrDefault(EpochObserver.Event.LEARNER_FOUNDED, 0L))
-                    .isZero();
+                    .isEqualTo(expectedFounderCount);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 8 * SECOND, 20 * SECOND})
+    void finalStateSurvivesTheLossOfTheOnlyMemberThatHasStartedTheNextEpoch(long restoreMicros) {
+        runScript(5, () -> {
+            advanceTime(3 * SECOND);
+            dropMessages(0b11111, 0b11110, Message.SealReached.class, 4 * SECOND);
+            requestChange(0, getEpoch().createSuccessor());
+            waitUntil(() -> getEpoch().number() == 2);
+            for (EpochHost host : cluster.hosts.subList(1, 5)) {
+                host.stopProcess();
+                host.restoreMicros = restoreMicros;
+                host.startProcess();
+            }
+            advanceTime(SECOND);
+            assertThat(simulation.faults.replaceDisk(getHost(0), new SimulatedDisk(1)))
+                    .isTrue();
+            getHost(0).startProcess();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoOldDisksAndAnOutdatedMemberDoNotReviveTheEpochOfTheLearners(boolean isFirstDiskEmpty) {
+        runScript(3, () -> {
+            requestChange(0, planMembers(0, 1, 2, 3, 4));
+            advanceTime(3 * SECOND);
+            getHost(2).stopProcess();
+            List<SimulatedDisk> oldDisks = List.of(
+                    isFirstDiskEmpty ? new SimulatedDisk(1) : getHost(0).disk.copy(),
+                    getHost(1).disk.copy());
+            getHost(3).startProcess();
+            getHost(4).startProcess();
+            waitUntil(() -> getEpoch().number() == 3);
+            advanceTime(2 * SECOND);
+
+            isolateHosts(0b00111, 20 * SECOND);
+            List.of(getHost(0), getHost(1)).forEach(EpochHost::stopProcess);
+            advanceTime(SECOND);
+            restoreDisk(0, oldDisks.get(0));
+            restoreDisk(1, oldDisks.get(1));
+            getHost(2).startProcess();
+            advanceTime(15 * SECOND);
+
+            for (int memberId = 0; memberId < 3; memberId++) {
+                assertThat(submitRequest(memberId)).isEqualTo(Outcome.NO_QUORUM);
+            }
+            assertThat(getProcess(1).getStatus().notices())
+                    .anyMatch(
+                            notice -> notice.contains("may have become voters; no answer from replica #3, replica #4"));
+        });
+    }
+
+    @Test
+    void votersServeAfterAPowerLossOnceTheLearnersAnswer() {
+        runScript(3, () -> {
+            requestChange(0, planMembers(0, 1, 2, 3, 4));
+            advanceTime(3 * SECOND);
+            cluster.hosts.forEach(EpochHost::cutPower);
+            cluster.hosts.forEach(EpochHost::startProcess);
+        });
+    }
+
+    @Test
+    void votersServeAfterAPowerLossWithoutALearnerThatLeavesFUnchanged() {
+        runScript(3, () -> {
+            requestChange(0, planMembers(0, 1, 3));
+            advanceTime(3 * SECOND);
+            cluster.listMembers().forEach(EpochHost::cutPower);
+            cluster.listMembers().forEach(EpochHost::startProcess);
+            waitUntil(() -> getProcess(0).getStatus().state() == LogStatus.State.SERVING);
+            getHost(3).startProcess();
+        });
+    }
+
+    /** Two old disks and that voter would be all members of the first epoch. */
+    @Test
+    void promotionThatRaisesFWaitsForAVoterThatHasNotHeardOfTheLearners() {
+        runScript(3, () -> {
+            getHost(2).stopProcess();
+            advanceTime(SECOND);
+            requestChange(0, planMembers(0, 1, 2, 3, 4));
+            getHost(3).startProcess();
+            getHost(4).startProcess();
+            advanceTime(15 * SECOND);
+
+            assertThat(getEpoch().number()).isEqualTo(2);
+            assertThat(getProcess(0).getStatus().notices())
+                    .containsExactly(
+                            "The newcomers cannot vote yet: f rises to 2 only once every member has run in epoch 2;"
+                                    + " start or remove these: member-2.");
+            getHost(2).startProcess();
+        });
+    }
+
+    @Test
+    void promotionCannotRaiseFBeyondThatOfTheAddition() {
+        runScript(3, () -> {
+            requestChange(0, planMembers(0, 3, 4));
+            waitUntil(() -> getProcess(0).pipeline.getEpoch().number() == 2);
+            Epoch successor = getEpoch()
+                    .createSuccessor()
+                    .withPromotion(Promotion.NONE)
+                    .withMembers(getEpoch().listReplicas(), 2, 2);
+
+            assertThat(requestChange(0, successor))
+                    .isEqualTo(
+                            new ChangeResult.Refused("f is 2, expected at most 1, for which the learners were added"));
+            cluster.hosts.forEach(EpochHost::startProcess);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+    void votersThatHaveMissedChangesCompleteAQuorum(int changeCount, boolean hasRebootedBefore) {
+        runScript(5, () -> {
+            List<EpochHost> absentHosts = List.of(getHost(3), getHost(4));
+            if (hasRebootedBefore) {
+                absentHosts.forEach(EpochHost::cutPower);
+                absentHosts.forEach(EpochHost::startProcess);
+                waitUntil(simulation::areAllMembersServing);
+                advanceTime(500 * MILLISECOND);
+            }
+            absentHosts.forEach(EpochHost::stopProcess);
+            advanceTime(2 * SECOND);
+            for (int count = 0; count < changeCount; count++) {
+                assertThat(requestChange(0, getEpoch().createSuccessor())).isInstanceOf(ChangeResult.Committed.class);
+                advanceTime(4 * SECOND);
+            }
+            getHost(1).stopProcess();
+            getHost(2).stopProcess();
+            for (EpochHost host : absentHosts) {
+                host.restoreMicros = 2 * SECOND;
+                host.startProcess();
+            }
+
+            waitUntil(() -> getProcess(3).getStatus().state() == LogStatus.State.SERVING);
+            assertThat(submitRequest(3)).isEqualTo(Outcome.EXECUTED);
+            cluster.hosts.forEach(EpochHost::startProcess);
+        });
+    }
+
+    @Test
+    void wipedFounderThatHasRejoinedTheRetiredEpochDoesNotFoundAgain() {
+        runScript(5, () -> {
+            getHost(2).stopProcess();
+            advanceTime(SECOND);
+            dropMessages(0b00001, 0b00010, Message.SealReached.class, 25 * SECOND);
+            dropMessages(0b00001, 0b11110, Message.EpochNotice.class, 25 * SECOND);
+            requestChange(0, planMembers(0, 1, 2));
+            waitUntil(() -> getEpoch().number() == 2 && cluster.epochs.hasVoted(0, getEpoch()));
+            dropMessages(0b00010, 0b00001, Message.SealReached.class, 15 * SECOND);
+            getHost(0).stopProcess();
+            advanceTime(500 * MILLISECOND);
+            assertThat(simulation.faults.replaceDisk(getHost(0), new SimulatedDisk(1)))
+                    .isTrue();
+            getHost(0).startProcess();
+            waitUntil(() -> getProcess(0).getStatus().state() == LogStatus.State.REJOINING);
+            waitUntil(() -> getProcess(0).getMetric(Metric.DISK_LOST) == 0);
+            assertThat(getProcess(0).pipeline.getEpoch().number()).isEqualTo(1);
+
+            waitUntil(() -> getProcess(0).pipeline.getEpoch().number() == 2);
+            advanceTime(500 * MILLISECOND);
+            assertThat(getProcess(0).getStatus().state()).isEqualTo(LogStatus.State.REJOINING);
+            getHost(2).startProcess();
+        });
+    }
+
+    @Test
+    void learnersMustSupportANewVersionOrCapacity() {
+        runScript(3, () -> {
+            cluster.hosts.forEach(host -> installBinary(host.index, 2));
+            requestChange(0, planMembers(0, 1, 2, 3, 4));
+            getHost(3).maxClusterVersion = 1;
+            getHost(3).startProcess();
+            advanceTime(5 * SECOND);
+
+            assertThat(requestChange(0, getEpoch().createSuccessor().withClusterVersion(2))
+                            .toString())
+                    .contains("member-3 objects: its binary supports cluster versions up to 1, not 2");
+            assertThat(requestChange(0, getEpoch().createSuccessor().withCapacity("limit", 1))
+                            .toString())
+                    .endsWith("these do not answer: member-4]");
+            getHost(4).startProcess();
         });
     }
 
@@ -267,12 +458,10 @@ class EpochChangeTest {
         runScript(3, () -> {
             changeEpoch(getEpoch().createSuccessor());
             getHost(2).stopProcess();
-            requestChange(0, planMembers(0, 1, 2, 3, 4));
+            requestChange(0, planMembers(2, 3, 4));
             getHost(3).startProcess();
             getHost(4).startProcess();
             waitUntil(() -> getEpoch().number() == 4);
-            advanceTime(2 * SECOND);
-            assertThat(requestChange(3, planMembers(2, 3, 4))).isInstanceOf(ChangeResult.Committed.class);
             advanceTime(3 * SECOND);
             getHost(0).stopProcess();
             getHost(1).stopProcess();
@@ -540,8 +729,13 @@ class EpochChangeTest {
     }
 
     private void isolateHosts(int mask, long durationMicros) {
-        cluster.network.addImpairment(new Impairment(Effect.DROP, mask, ~mask, Message.class, 1, 0), durationMicros);
-        cluster.network.addImpairment(new Impairment(Effect.DROP, ~mask, mask, Message.class, 1, 0), durationMicros);
+        dropMessages(mask, ~mask, Message.class, durationMicros);
+        dropMessages(~mask, mask, Message.class, durationMicros);
+    }
+
+    private void dropMessages(int senderMask, int receiverMask, Class<?> type, long durationMicros) {
+        cluster.network.addImpairment(
+                new Impairment(Effect.DROP, senderMask, receiverMask, type, 1, 0), durationMicros);
     }
 
     private Epoch getEpoch() {

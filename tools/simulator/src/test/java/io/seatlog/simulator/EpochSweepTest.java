@@ -19,7 +19,8 @@ class EpochSweepTest {
                         Event.FOUNDED,
                         Event.LEARNER_FOUNDED,
                         Event.STARTED_WITHOUT_FOUNDING,
-                        Event.STARTED_WITHOUT_STATE))
+                        Event.STARTED_WITHOUT_STATE,
+                        EpochFaults.Sequence.CRASH_DURING_CHANGE))
                 .allMatch(event -> sweep.getCoverage().getCounts().getOrDefault(event, 0L) > 0);
     }
 }

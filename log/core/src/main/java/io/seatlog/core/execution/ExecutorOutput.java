@@ -37,7 +37,7 @@ public sealed interface ExecutorOutput {
     /** All earlier outputs belong to earlier epochs. */
     record EpochStarted(long number) implements ExecutorOutput {}
 
-    /** The preceding {@link Progress} reflects every input before an {@link ExecutorInput.Flush}. */
+    /** The preceding {@link Progress} reflects every input before an {@link ExecutorInput.Flush}: nothing more can execute. */
     record Flushed() implements ExecutorOutput {}
 
     record PartCaptured(CapturedPart part) implements ExecutorOutput {}

@@ -311,7 +311,8 @@ public sealed interface Message {
      * @param rejoinThrough this replica votes only once every instance up to this timestamp is decided here
      * @param probedPositions per peer that has not answered a probe, the highest own position that it may have seen
      *     without a rollback; 0 for the other peers
-     * @param inheritedLimit the highest limit of earlier releases, which requested limits by unconfirmed clocks
+     * @param inheritedLimit the highest limit of earlier releases, which requested limits by unconfirmed clocks. A learner
+     *     has no limits, and stores its nonce here; see {@link Seal#learnerNonces}.
      */
     record MembershipState(
             long identity,

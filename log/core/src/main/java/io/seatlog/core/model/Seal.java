@@ -18,10 +18,10 @@ import java.util.TreeMap;
  * The content of a control instance that ends an epoch. A binary must be able to read the seal of a cluster version that it
  * does not support, so the encoding never changes.
  *
- * @param founders by member ID, the incarnation that voted when the seal was proposed. Only that one may vote in
- *     {@code successor} without a rejoin, since a later one may have forgotten votes in it.
+ * @param founders by member ID, the incarnation that voted when the seal was proposed. That one votes in {@code successor}
+ *     at once, and the other members start as suspected.
  * @param learnerNonces the same for the learners that {@code successor} promotes. A learner has no incarnations, so a random
- *     number names its process.
+ *     number names its log.
  * @param formerMembers the last replicas that have left, oldest first. The members keep telling them of {@code successor}.
  */
 public record Seal(

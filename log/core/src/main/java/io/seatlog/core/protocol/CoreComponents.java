@@ -210,7 +210,7 @@ final class CoreComponents {
         learnerProgress = new LearnerProgress(detector, feed, comparison, clock);
         changes = new ChangeProposer(config, rejoin, readiness, learnerProgress, feed, detector, clock, outbox, random);
         promoter = new LearnerPromoter(config, changes, detector, clock);
-        retirement = new EpochRetirement(config, store, feed, detector, clock, outbox);
+        retirement = new EpochRetirement(config, store, rejoin, feed, detector, clock, outbox);
         transition = new EpochTransition(
                 config, changes, promoter, retirement, held, readiness, admission, submissions, allocator, clock);
         dispatcher = new MessageDispatcher(
@@ -272,7 +272,7 @@ final class CoreComponents {
         clock.continueClock(previous.clock, previousIndexes);
         outbox.restorePosition(previous.outbox.getPosition());
         outbox.appendRecord(new Message.EpochStarted(seal, hasState), seal.getEndMicros());
-        rejoin.startEpoch(previous.rejoin, seal);
+        rejoin.startEpoch(previous.rejoin, seal, previous.feed.getStateWatermark());
         comparison.continueComparison(previous.comparison, previousIndexes);
         feed.startEpoch(previous.feed, seal, hasState);
         admission.continueFrom(previous.admission);

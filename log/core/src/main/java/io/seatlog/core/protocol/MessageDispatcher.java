@@ -101,6 +101,7 @@ record MessageDispatcher(
             switch (message) {
                 case Heartbeat heartbeat ->
                     detector.onHeartbeat(sender, heartbeat, new LogPosition(0, envelope.position()));
+                case ProbeReply reply -> rejoin.onLearnerReply(sender, reply);
                 case Pull _, SnapshotRequest _, Message.EpochMessage _ ->
                     handleMessage(sender, message, envelope.position());
                 default -> {}
@@ -111,7 +112,7 @@ record MessageDispatcher(
 
     private static boolean isRequestToVoter(Message message) {
         return switch (message) {
-            case Recover _, Validate _, Waiting _, AcceptNop _, Pull _, Probe _ -> true;
+            case Recover _, Validate _, Waiting _, AcceptNop _, Pull _ -> true;
             default -> false;
         };
     }

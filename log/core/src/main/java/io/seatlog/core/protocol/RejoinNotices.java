@@ -40,6 +40,10 @@ record RejoinNotices(Thresholds thresholds, Rejoin rejoin, FailureDetector detec
             return "Waiting for %d voting peers or for all replicas; no answer from %s.%s"
                     .formatted(thresholds.getQuorumSize(), describeReplicas(rejoin.getSilentMask()), advice);
         }
+        if (rejoin.getAwaitedLearnerMask() != 0) {
+            return "Waiting for the learners, which may have become voters; no answer from %s. Start them.%s"
+                    .formatted(describeReplicas(rejoin.getAwaitedLearnerMask()), advice);
+        }
         if (!rejoin.isVerified()) {
             return "Waiting until all replicas reach each other." + advice;
         }

@@ -149,10 +149,10 @@ final class SnapshotInstaller {
 
     void onCheckpointFetched(Checkpoint checkpoint) {
         fetchedCheckpoint = checkpoint;
-        feed.pauseExecution();
+        feed.pauseExecution(this::saveFetchedCheckpoint);
     }
 
-    void saveFetchedCheckpoint() {
+    private void saveFetchedCheckpoint() {
         Checkpoint checkpoint = Objects.requireNonNull(fetchedCheckpoint);
         fetchedCheckpoint = null;
         if (comparison.checkSnapshot(checkpoint.header()) && compaction.saveCheckpoint(checkpoint, true)) {

@@ -22,12 +22,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Takes one change at a time from its request to its seal. It first asks the continuing members, and answers such queries. */
+/** Takes one change at a time from its request to its seal. It first asks the replicas that stay, and answers such queries. */
 public final class ChangeProposer {
     private static final long QUERY_INTERVAL_MICROS = 300_000;
     private static final long QUERY_TIMEOUT_MICROS = 1_500_000;
@@ -147,7 +148,9 @@ public final class ChangeProposer {
                 ? learnerProgress.hasCaughtUp()
                 : rejoin.isVoting() && readiness.getState().isServing();
         boolean hasHistory = support.getHistoryMicros() >= clock.getClusterMicros() - MAX_HISTORY_LAG_MICROS;
-        long learnerNonce = isLearner && isServing ? rejoin.offerPromotion() : 0;
+        boolean isPromoted =
+                isLearner && successor.hasMember(config.membership().memberId());
+        long learnerNonce = isPromoted && isServing ? rejoin.offerPromotion() : 0;
         outbox.send(sender, new ChangeReply(query.nonce(), isServing, hasHistory, learnerNonce, objection));
     }
 
@@ -174,7 +177,7 @@ public final class ChangeProposer {
             return;
         }
         change.repliedMask |= 1 << sender;
-        if (!reply.isServing()) {
+        if (!reply.isServing() || !change.successor.hasMember(member.id())) {
             return;
         }
         change.founderMask |= 1 << sender;
@@ -195,7 +198,7 @@ public final class ChangeProposer {
         if (now - current.requestedAt > CHANGE_TIMEOUT_MICROS) {
             abandonChange("this replica has no quorum");
         } else if (!current.isApproved) {
-            int awaitedMask = findMissingMask(current) & ~detector.getSuspectedMask();
+            int awaitedMask = findQueriedMask(current) & ~detector.getSuspectedMask();
             if (awaitedMask == 0 || now - current.requestedAt > QUERY_TIMEOUT_MICROS) {
                 findMissingSupport(current)
                         .ifPresentOrElse(
@@ -258,12 +261,45 @@ public final class ChangeProposer {
 
     private void sendQueries(Change current) {
         current.queriedAt = clock.getMonotonicMicros();
-        outbox.sendToEach(findMissingMask(current), new ChangeQuery(current.nonce, current.successor));
+        outbox.sendToEach(findQueriedMask(current), new ChangeQuery(current.nonce, current.successor));
     }
 
     /** Returns the members of the next epoch that have not replied as founders. */
     private int findMissingMask(Change current) {
         return SuccessorRules.findContinuingMask(epoch, current.successor) & ~current.founderMask;
+    }
+
+    private int findQueriedMask(Change current) {
+        return findMissingMask(current) | findUnconfirmedMask(current);
+    }
+
+    /** Returns the members and learners that stay, and have yet to confirm that they support a new version or capacity. */
+    private int findUnconfirmedMask(Change current) {
+        return epoch.hasSameStateLayout(current.successor)
+                ? 0
+                : selectReplicas(index -> current.successor.hasReplica(epoch.getMemberId(index)))
+                        & ~current.repliedMask;
+    }
+
+    /**
+     * Returns the voters that stay, but whose disks may still be in an earlier epoch. With a larger f, they and the tolerated old
+     * disks could be all members of that epoch, which knows nothing of the learners.
+     */
+    private int findOutdatedMask(Change current) {
+        if (current.successor.maxFailures() <= epoch.maxFailures()
+                || epoch.getLearners().isEmpty()) {
+            return 0;
+        }
+        return findMissingMask(current)
+                & selectReplicas(index ->
+                        index < config.getReplicaCount() && rejoin.getRecords().getPosition(index) == 0);
+    }
+
+    private int selectReplicas(IntPredicate condition) {
+        return IntStream.range(0, epoch.listReplicas().size())
+                .filter(condition)
+                .map(index -> 1 << index)
+                .sum();
     }
 
     private Optional<String> findMissingSupport(Change current) {
@@ -285,10 +321,13 @@ public final class ChangeProposer {
                             .formatted(
                                     successor.maxFailures() + 1, nameReplicas(continuingMask & ~current.historyMask)));
         }
-        int silentMask = continuingMask & ~current.repliedMask;
-        boolean needsAllMembers = successor.clusterVersion() != epoch.clusterVersion()
-                || !successor.capacity().equals(epoch.capacity());
-        return needsAllMembers && silentMask != 0
+        int outdatedMask = findOutdatedMask(current);
+        if (outdatedMask != 0) {
+            return Optional.of("f rises to %d only once every member has run in epoch %d; start or remove these: %s"
+                    .formatted(successor.maxFailures(), epoch.number(), nameReplicas(outdatedMask)));
+        }
+        int silentMask = findUnconfirmedMask(current);
+        return silentMask != 0
                 ? Optional.of("every member must confirm that it supports the change, but these do not answer: "
                         + nameReplicas(silentMask))
                 : Optional.empty();

@@ -11,6 +11,7 @@ import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.Seal;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.rejoin.Rejoin;
 import io.seatlog.core.protocol.results.ExecutorFeed;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.store.InstanceStore;
@@ -25,14 +26,12 @@ import org.jspecify.annotations.Nullable;
  * Decides when this replica leaves its epoch, and tells the replicas that are still in an earlier one.
  *
  * <p>A replica that leaves withdraws its votes. So an epoch is retired only once its final state survives without them: f+1
- * members of the next epoch have it in their files. A replica learns that from their reports, or from one that has left.
+ * members of the next epoch have it in their files. A replica learns that from their reports, or from one that has left. A restart
+ * erases the memory of a report, so a replica leaves without the state only once it knows that its files do not determine it.
  */
 public final class EpochRetirement {
     /** How long the replicas that could leave wait for an unsuspected one, which would otherwise need a snapshot. */
     private static final long PEER_GRACE_MICROS = 300_000;
-
-    /** After a notice, how long the executor may work on instances that are all decided. */
-    private static final long EXECUTION_GRACE_MICROS = 5_000_000;
 
     /** After a notice, how long the last decisions may be in transit. */
     private static final long DECISION_GRACE_MICROS = 500_000;
@@ -47,6 +46,7 @@ public final class EpochRetirement {
     private final Epoch epoch;
     private final int self;
     private final InstanceStore store;
+    private final Rejoin rejoin;
     private final ExecutorFeed feed;
     private final FailureDetector detector;
     private final ClusterClock clock;
@@ -60,6 +60,8 @@ public final class EpochRetirement {
     private @Nullable Seal noticedSeal;
     private long noticedAt;
     private long nextUnsolicitedNoticeAt;
+    private boolean isFinishingExecution;
+    private boolean hasFinishedExecution;
 
     /** Has opened an epoch without this replica. */
     private @Nullable Seal removingSeal;
@@ -67,6 +69,7 @@ public final class EpochRetirement {
     public EpochRetirement(
             CoreConfig config,
             InstanceStore store,
+            Rejoin rejoin,
             ExecutorFeed feed,
             FailureDetector detector,
             ClusterClock clock,
@@ -75,6 +78,7 @@ public final class EpochRetirement {
         epoch = config.getEpoch();
         self = config.self();
         this.store = store;
+        this.rejoin = rejoin;
         this.feed = feed;
         this.detector = detector;
         this.clock = clock;
@@ -185,17 +189,30 @@ public final class EpochRetirement {
         outbox.sendToAll(new SealReached());
     }
 
+    /** After a notice, has the executor show what the files determine, however long a restore or a backlog takes. */
+    void finishExecutionIfNoticed() {
+        if (noticedSeal != null
+                && !isFinishingExecution
+                && !feed.isPaused()
+                && !isAwaitingDecisions(noticedSeal)
+                && needsExecution(noticedSeal)) {
+            isFinishingExecution = true;
+            feed.finishExecution(() -> hasFinishedExecution = true);
+        }
+    }
+
     /** Returns null while this replica must stay in its epoch. */
     public @Nullable Departure findDeparture() {
         if (removingSeal != null) {
             return null;
         }
         if (noticedSeal != null) {
-            boolean isNext = membership.isReplica() && noticedSeal.successor().number() == epoch.number() + 1;
-            boolean hasState = isNext && hasFinalState();
-            return hasState || !isNext || clock.getMonotonicMicros() - noticedAt >= getGraceMicros(noticedSeal)
-                    ? new Departure(noticedSeal, hasState)
-                    : null;
+            if (isNext(noticedSeal) && hasFinalState()) {
+                return new Departure(noticedSeal, true);
+            }
+            boolean mustWait =
+                    isAwaitingDecisions(noticedSeal) || (needsExecution(noticedSeal) && !hasFinishedExecution);
+            return mustWait ? null : new Departure(noticedSeal, false);
         }
         return closingSeal != null && reachedAt != 0 && canRetire(closingSeal.successor())
                 ? new Departure(closingSeal, true)
@@ -219,12 +236,21 @@ public final class EpochRetirement {
         return closingSeal != null && feed.getProgress().watermark() == closingSeal.getEndMicros();
     }
 
-    private long getGraceMicros(Seal seal) {
-        long missingMicros = seal.getEndMicros() - store.getDecidedWatermark();
-        if (missingMicros <= 0) {
-            return EXECUTION_GRACE_MICROS;
-        }
-        return missingMicros <= Proposal.STALENESS_BOUND_MICROS ? DECISION_GRACE_MICROS : 0;
+    private boolean isNext(Seal seal) {
+        return membership.isReplica() && seal.successor().number() == epoch.number() + 1;
+    }
+
+    private boolean isAwaitingDecisions(Seal seal) {
+        return isNext(seal)
+                && seal.getEndMicros() - store.getDecidedWatermark() <= Proposal.STALENESS_BOUND_MICROS
+                && clock.getMonotonicMicros() - noticedAt < DECISION_GRACE_MICROS;
+    }
+
+    /** The notice of a later epoch than the next does not say when this one has ended. Only the watermark then dates a rejoin. */
+    private boolean needsExecution(Seal seal) {
+        return isNext(seal)
+                ? store.isDecidedAfterSnapshot(seal.getEndMicros())
+                : rejoin.mayHaveRejoinedAfter(feed.getStateWatermark());
     }
 
     /** A removed replica waits for a notice, since the others may need its votes until they have left. */

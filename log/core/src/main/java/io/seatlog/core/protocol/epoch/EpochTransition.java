@@ -95,6 +95,7 @@ public final class EpochTransition {
         changes.runChecks();
         promoter.runChecks();
         retirement.reportIfReached(isHeartbeatDue);
+        retirement.finishExecutionIfNoticed();
         retirement.notifyAbsentReplicas();
         releaseHeldSubmissions();
     }

@@ -60,6 +60,13 @@ final class SuccessorRules {
                 return Optional.of("%s votes, and cannot become a learner".formatted(replica.name()));
             }
         }
+        int maxPromotedFailures =
+                Math.max(epoch.maxFailures(), epoch.promotion().maxFailures());
+        if (successor.maxFailures() > maxPromotedFailures
+                && epoch.getLearners().stream().anyMatch(learner -> successor.hasMember(learner.id()))) {
+            return Optional.of("f is %d, expected at most %d, for which the learners were added"
+                    .formatted(successor.maxFailures(), maxPromotedFailures));
+        }
         if (successor.promoteLearners().members().stream().noneMatch(member -> epoch.hasMember(member.id()))) {
             return Optional.of(
                     "one member must stay, from which newcomers and clients hear of the change; make it in two steps");

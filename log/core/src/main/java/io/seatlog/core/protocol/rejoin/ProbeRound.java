@@ -11,6 +11,8 @@ import java.util.function.Predicate;
 final class ProbeRound {
     final long nonce;
     long sentAt;
+    /** The learners that have replied. */
+    int learnerMask;
 
     private final Map<Integer, ProbeReply> replies = new HashMap<>();
     private TimestampVector limits;

@@ -2,6 +2,7 @@ package io.seatlog.core.protocol.rejoin;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.seatlog.command.Epoch;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.LimitReport;
@@ -44,6 +45,9 @@ public final class Rejoin {
     /** A member of a later epoch tries to connect to each former member this often. */
     private static final long NOTICE_DELAY = 1_000_000;
 
+    /** The log has room for 60 bits. */
+    private static final int LEARNER_NONCE_SHIFT = 4;
+
     private enum Phase {
         /** With a current disk: asks whether a peer has seen a later log position. */
         CHECKING_POSITION,
@@ -60,13 +64,18 @@ public final class Rejoin {
     private final CoreConfig config;
     private final int self;
     private final int allPeersMask;
+    /** The learners whose promotion raises f; see {@link #hasEnoughReplies}. */
+    private final int requiredLearnerMask;
+
     private final PeerRecords records;
     private final InstanceStore store;
     private final ClusterClock clock;
     private final Outbox outbox;
     private final RandomGenerator random;
     private final long[] heardAt;
-    private final long learnerNonce;
+
+    /** Names the log of a learner for as long as it is current; 0 for a voter. */
+    private long learnerNonce;
 
     private DiskState diskState = DiskState.LOST;
     private long rejoinThrough;
@@ -89,13 +98,17 @@ public final class Rejoin {
         this.config = config;
         this.self = config.self();
         this.allPeersMask = config.thresholds().getAllMask() & ~(1 << self);
+        Epoch epoch = config.getEpoch();
+        requiredLearnerMask = epoch.promoteLearners().maxFailures() > epoch.maxFailures()
+                ? ((1 << epoch.getLearners().size()) - 1) << config.getReplicaCount()
+                : 0;
         this.records = new PeerRecords(config);
         this.store = store;
         this.clock = clock;
         this.outbox = outbox;
         this.random = random;
         heardAt = new long[config.getReplicaCount()];
-        learnerNonce = config.isLearner() ? random.nextLong() | 1 : 0;
+        learnerNonce = config.isLearner() ? random.nextLong() >>> LEARNER_NONCE_SHIFT | 1 : 0;
         round = new ProbeRound(0, config.getReplicaCount());
     }
 
@@ -106,19 +119,21 @@ public final class Rejoin {
     }
 
     /**
-     * Starts in the successor of {@code seal}, in place of {@link #start}. Founding an epoch twice would forget votes. So only the
-     * incarnation that the seal names may found it, from a current log of the sealed epoch, or the learner process that it names.
-     * Every other replica rejoins.
+     * Starts in the successor of {@code seal}, in place of {@link #start}. Founding an epoch twice would forget votes. So a replica
+     * founds it only with a log that has been current since before that epoch existed. Every other replica rejoins.
+     *
+     * @param stateWatermark that of the state in the epoch of {@code previous}
      */
-    public void startEpoch(Rejoin previous, Seal seal) {
+    public void startEpoch(Rejoin previous, Seal seal, long stateWatermark) {
         long incarnation = previous.records.getIncarnation(previous.self);
         int memberId = config.membership().memberId();
-        boolean isPromoted = seal.learnerNonces().getOrDefault(memberId, -2L) == previous.learnerNonce;
-        boolean isFounder =
-                previous.config.getEpoch().number() + 1 == seal.successor().number()
-                        && (isPromoted
-                                || (previous.getDiskState() == DiskState.CURRENT
-                                        && seal.founders().getOrDefault(memberId, -1L) == incarnation));
+        Epoch previousEpoch = previous.config.getEpoch();
+        boolean isNext = previousEpoch.number() + 1 == seal.successor().number();
+        boolean isPromoted = isNext && seal.learnerNonces().getOrDefault(memberId, -1L) == previous.learnerNonce;
+        boolean isFounder = isPromoted
+                || (previousEpoch.hasMember(memberId)
+                        && previous.getDiskState() == DiskState.CURRENT
+                        && !previous.mayHaveRejoinedAfter(isNext ? seal.getEndMicros() : stateWatermark));
         diskState = isFounder
                 ? DiskState.CURRENT
                 : previous.diskState == DiskState.LOST ? DiskState.LOST : DiskState.UNVERIFIED;
@@ -127,7 +142,9 @@ public final class Rejoin {
                 index -> seal.founders().getOrDefault(config.getEpoch().getMemberId(index), 0L)));
         records.raiseIncarnation(self, incarnation);
         records.assumeLimit(seal.getEndMicros() + Timeouts.LIMIT_LEAD);
-        if (isFounder && (isPromoted || previous.isVoting())) {
+        boolean isNamedVoter =
+                isNext && previous.isVoting() && seal.founders().getOrDefault(memberId, -1L) == incarnation;
+        if (isFounder && (isPromoted || isNamedVoter)) {
             // The log continues, and the peers have already checked its position.
             phase = Phase.LEARNING;
             openMask = allPeersMask;
@@ -135,6 +152,14 @@ public final class Rejoin {
         } else {
             start();
         }
+    }
+
+    /**
+     * Returns false only if the last rejoin began before this epoch was decided through {@code timestamp}: a later one learns through
+     * a limit beyond it. A rejoin after the end of the epoch may follow the loss of votes in a later one.
+     */
+    public boolean mayHaveRejoinedAfter(long timestamp) {
+        return rejoinThrough > timestamp;
     }
 
     public void restoreState(MembershipState state) {
@@ -177,13 +202,11 @@ public final class Rejoin {
         return true;
     }
 
-    /**
-     * Returns the name of this learner process for a seal. Since it has the state, it no longer counts as lost if it restarts
-     * before it has founded the next epoch.
-     */
+    /** Returns the name of this learner's log for a seal. From now on, the position marker shows whether the log is still that one. */
     public long offerPromotion() {
-        if (diskState == DiskState.LOST) {
-            diskState = DiskState.UNVERIFIED;
+        if (diskState != DiskState.CURRENT || records.getInheritedLimit() != learnerNonce) {
+            diskState = DiskState.CURRENT;
+            records.setInheritedLimit(learnerNonce);
             appendState();
         }
         return learnerNonce;
@@ -192,6 +215,9 @@ public final class Rejoin {
     public void start() {
         startedAt = clock.getMonotonicMicros();
         if (config.isLearner()) {
+            if (diskState == DiskState.CURRENT && records.getInheritedLimit() != 0) {
+                learnerNonce = records.getInheritedLimit();
+            }
             startRound(Phase.NOT_PROMOTED);
             return;
         }
@@ -340,6 +366,18 @@ public final class Rejoin {
         advanceProbing();
     }
 
+    /** The reply shows only that the learner is still in this epoch. */
+    public void onLearnerReply(int sender, ProbeReply reply) {
+        if (reply.nonce() == round.nonce) {
+            round.learnerMask |= 1 << sender;
+        }
+    }
+
+    /** Returns the learners without whose replies this replica cannot rejoin unless a quorum votes. */
+    public int getAwaitedLearnerMask() {
+        return isRejoining() && !isVerified() ? requiredLearnerMask & ~round.learnerMask : 0;
+    }
+
     /**
      * Probes, renews the limit, and starts to vote when that is safe.
      *
@@ -354,9 +392,9 @@ public final class Rejoin {
         int probedMask = isVerified() && !(needsLimitReports() && getSilentMask() == 0)
                 ? allPeersMask & ~openMask
                 : allPeersMask;
-        if (probedMask != 0 && now - round.sentAt >= PROBE_INTERVAL) {
+        if ((probedMask | getAwaitedLearnerMask()) != 0 && now - round.sentAt >= PROBE_INTERVAL) {
             round.sentAt = now;
-            outbox.sendToEach(probedMask, new Probe(round.nonce));
+            outbox.sendToEach(probedMask | getAwaitedLearnerMask(), new Probe(round.nonce));
         }
         if (!isVerified() || !clock.isSynchronized()) {
             return;
@@ -519,10 +557,14 @@ public final class Rejoin {
                 reply -> reply.hasIncarnation() && reply.incarnations().equals(incarnations));
     }
 
-    /** Of the f+1 replicas that stored a limit, one that still has it is among n-f verified peers, and among all replicas. */
+    /**
+     * Of the f+1 replicas that stored a limit, one that still has it is among n-f verified peers, and among all replicas. A later epoch
+     * with a larger f tolerates enough old disks to hide its seal from all voters of this one, but not from the learners too.
+     */
     private boolean hasEnoughReplies(int replierMask) {
         return config.thresholds().isQuorum(round.getReplierMask(ProbeReply::isVerified))
                 || (replierMask == allPeersMask
+                        && getAwaitedLearnerMask() == 0
                         && Integer.bitCount(getLostMask())
                                 <= config.thresholds().maxFailures());
     }

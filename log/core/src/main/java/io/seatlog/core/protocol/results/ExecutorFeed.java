@@ -11,9 +11,11 @@ import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.store.Instance;
 import io.seatlog.core.protocol.store.InstanceStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 
 /** Passes the gap-free prefix of each coordinator's proposals, and their decisions, from the instance store to the executor. */
 public final class ExecutorFeed {
@@ -22,6 +24,7 @@ public final class ExecutorFeed {
     private final Outbox outbox;
     private final long[] fedThrough;
     private final List<Instance> deferredDecisions = new ArrayList<>();
+    private final Queue<Runnable> flushListeners = new ArrayDeque<>();
     private long highestProposalTimestamp;
     private long highestPredecessorTimestamp;
     private boolean isPaused;
@@ -56,6 +59,11 @@ public final class ExecutorFeed {
         return progress.watermark() < restoredWatermark;
     }
 
+    /** Returns the executed watermark, or that of the snapshot which is being restored. */
+    public long getStateWatermark() {
+        return Math.max(progress.watermark(), restoredWatermark);
+    }
+
     public void onProgress(Progress newProgress) {
         progress = newProgress;
     }
@@ -71,10 +79,32 @@ public final class ExecutorFeed {
         }
     }
 
-    /** Once the executor has reported the flush, its results do not change until {@link #resumeExecution}. */
-    public void pauseExecution() {
+    /** From the call of {@code onFlushed}, the executor's results do not change until {@link #resumeExecution}. */
+    public void pauseExecution(Runnable onFlushed) {
         isPaused = true;
+        flushExecutor(onFlushed);
+    }
+
+    public boolean isPaused() {
+        return isPaused;
+    }
+
+    /**
+     * Calls {@code onFlushed} once the executor has executed all that the instance store determines. The epoch must have ended, so
+     * that no instance waits for the clock, and the execution must not be paused.
+     */
+    public void finishExecution(Runnable onFlushed) {
+        feedProposals(Long.MAX_VALUE);
+        flushExecutor(onFlushed);
+    }
+
+    private void flushExecutor(Runnable onFlushed) {
+        flushListeners.add(onFlushed);
         outbox.sendToExecutor(new ExecutorInput.Flush());
+    }
+
+    public void onFlushed() {
+        flushListeners.remove().run();
     }
 
     public void resumeExecution() {

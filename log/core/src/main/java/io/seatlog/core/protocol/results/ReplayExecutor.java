@@ -69,9 +69,8 @@ public final class ReplayExecutor {
     public void replayRecord(Envelope record, long executableMicros) {
         long epochNumber = record.epoch().number();
         if (epochNumber > config.getEpoch().number()
-                && record.messages().getFirst() instanceof Message.EpochStarted(Seal seal, boolean hasState)
-                && hasState) {
-            startEpoch(seal);
+                && record.messages().getFirst() instanceof Message.EpochStarted started) {
+            startEpoch(started.seal());
         }
         if (epochNumber != config.getEpoch().number()) {
             return;
@@ -110,7 +109,7 @@ public final class ReplayExecutor {
         return sealedCheckpoint;
     }
 
-    /** The replica had executed through the start, so its time has passed. Does nothing if the files no longer reach it. */
+    /** The start of an epoch shows that its time has passed. Stays in the earlier epoch if the files do not determine its end. */
     private void startEpoch(Seal seal) {
         if (seal.successor().number() != config.getEpoch().number() + 1) {
             return;

@@ -89,6 +89,16 @@ public final class InstanceStore {
         return watermark;
     }
 
+    /**
+     * Whether every instance of this epoch up to {@code through} is decided, apart from those that a snapshot may reflect. A peer's
+     * snapshot can reflect instances that are undecided here.
+     */
+    public boolean isDecidedAfterSnapshot(long through) {
+        var interval =
+                new Interval(Math.max(truncatedThrough + Proposal.STALENESS_BOUND_MICROS, epochStartMicros), through);
+        return interval.isEmpty() || logs.stream().allMatch(log -> log.decided.encloses(interval));
+    }
+
     public long getTruncatedThrough() {
         return truncatedThrough;
     }

@@ -1,0 +1,223 @@
+package io.seatlog.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
+import io.seatlog.command.Epoch;
+import io.seatlog.command.StateMachine;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.EnvelopeEncoder;
+import io.seatlog.core.message.EpochTag;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Seal;
+import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.rejoin.Rejoin;
+import io.seatlog.storage.FileDisk;
+import io.seatlog.storage.WriteAheadLog;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads the directories of a single replica that has stopped at the steps of two changes, with one command in each epoch. */
+class EpochReplayTest {
+    private static final int SEGMENT_BYTES = 4096;
+    private static final long SECOND = 1_000_000;
+    private static final long START_MICROS = 1_800_000_000 * SECOND;
+
+    /** Appends the number of the epoch in which each command executes. */
+    private static final class EpochRecorder implements StateMachine {
+        private long epochNumber = Epoch.FIRST_NUMBER;
+        private String numbers = "";
+
+        @Override
+        public void startEpoch(Epoch epoch) {
+            epochNumber = epoch.number();
+        }
+
+        @Override
+        public void execute(Command command, long timestampMicros, ByteWriter result) {
+            numbers += epochNumber;
+        }
+
+        @Override
+        public List<byte[]> captureSnapshot() {
+            return List.of(("=" + numbers).getBytes(StandardCharsets.UTF_8));
+        }
+
+        @Override
+        public void restoreSnapshot(List<byte[]> parts) {
+            numbers = new String(parts.getFirst(), StandardCharsets.UTF_8).substring(1);
+        }
+    }
+
+    private static final class LogWriter {
+        private final WriteAheadLog log;
+        private CoreConfig config;
+        private long position;
+        private long previousTimestamp;
+        private long timestamp = START_MICROS;
+        private @Nullable Seal seal;
+
+        LogWriter(WriteAheadLog log, CoreConfig config) {
+            this.log = log;
+            this.config = config;
+            appendRecord(Rejoin.createInitialState(config));
+        }
+
+        LogWriter commitCommand() {
+            timestamp += 5 * SECOND;
+            var builder = new BatchBuilder();
+            builder.addCommand((timestamp / 1000 << 16) + 0x7000, 1, new long[] {1}, 1, new ByteWriter(1));
+            return commitProposal(createProposal(builder.build()));
+        }
+
+        LogWriter commitSeal() {
+            timestamp += SECOND;
+            seal = new Seal(
+                    config.getEpoch().createSuccessor().withStartMicros(Seal.computeEndMicros(timestamp)), Map.of());
+            return commitProposal(createProposal(new Batch(new byte[0], 0)).withSeal(seal));
+        }
+
+        LogWriter reachEnd() {
+            return appendRecord(new Message.CommitNop(0, List.of(new Interval(timestamp, timestamp + 2 * SECOND))));
+        }
+
+        LogWriter startEpoch(boolean hasState) {
+            config = config.enterEpoch(seal);
+            previousTimestamp = seal.getEndMicros();
+            return appendRecord(new Message.EpochStarted(seal, hasState), Rejoin.createInitialState(config));
+        }
+
+        private Proposal createProposal(Batch batch) {
+            return new Proposal(
+                    new InstanceId(0, timestamp),
+                    previousTimestamp,
+                    TimestampVector.create(1, _ -> timestamp - 1),
+                    batch);
+        }
+
+        private LogWriter commitProposal(Proposal proposal) {
+            previousTimestamp = timestamp;
+            return appendRecord(
+                    new Message.Payload(proposal), new Message.Commit(proposal.id(), proposal.initialDeps()));
+        }
+
+        private LogWriter appendRecord(Message... messages) {
+            var record = new Envelope(EpochTag.createForEpoch(config.getEpoch()), 0, ++position, List.of(messages));
+            log.append(new EnvelopeEncoder().encode(record), timestamp);
+            return this;
+        }
+    }
+
+    @TempDir
+    Path directory;
+
+    /** Release 0.5.0 logged {@code hasState} as false after a slow restore. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void backupAndStartContinueTheFinalStateOfAnEarlierEpoch(boolean hasState) {
+        writeLog("replica", log -> log.commitCommand().commitSeal().reachEnd().startEpoch(hasState));
+
+        assertThat(replayLogs("replica")).isEqualTo("1");
+        assertThat(advanceSnapshot("replica")).isEqualTo(START_MICROS + 7 * SECOND);
+        assertThat(replayLogs("replica")).isEqualTo("1");
+    }
+
+    @Test
+    void backupHasTheCommandsOfEveryEpochOfAnyDirectory() {
+        writeLog("sealed", log -> log.commitCommand().commitSeal());
+        writeLog("reached", log -> log.commitCommand().commitSeal().reachEnd());
+        writeLog("second", log -> startSecondEpoch(log).commitCommand());
+        writeLog(
+                "third",
+                log -> startSecondEpoch(log)
+                        .commitCommand()
+                        .commitSeal()
+                        .reachEnd()
+                        .startEpoch(true)
+                        .commitCommand());
+
+        assertThat(replayLogs("second")).isEqualTo("12");
+        assertThat(replayLogs("third")).isEqualTo("123");
+        assertThat(replayLogs("sealed", "third", "reached", "second")).isEqualTo("123");
+        advanceSnapshot("second");
+        assertThat(replayLogs("reached", "second", "third")).isEqualTo("123");
+    }
+
+    @Test
+    void commandsOfAnEpochNeedTheStateAtItsStart() {
+        writeLog(
+                "laggard",
+                log -> log.commitCommand().commitSeal().startEpoch(false).commitCommand());
+        writeLog("reached", log -> log.commitCommand().commitSeal().reachEnd());
+        writeLog("second", log -> startSecondEpoch(log).commitCommand());
+        advanceSnapshot("second");
+
+        assertThat(replayLogs("laggard")).isEqualTo("1");
+        assertThat(replayLogs("laggard", "reached")).isEqualTo("12");
+        assertThatThrownBy(() -> replayLogs("laggard", "second"))
+                .hasMessageMatching(
+                        ".*laggard is in epoch 1, but that of .*second in epoch 2; leave out the earlier one");
+    }
+
+    private static LogWriter startSecondEpoch(LogWriter log) {
+        return log.commitCommand().commitSeal().reachEnd().startEpoch(true);
+    }
+
+    private void writeLog(String name, Consumer<LogWriter> script) {
+        CoreConfig config = createOptions(name).createCoreConfig();
+        try (var disk = new FileDisk(directory.resolve(name));
+                var log = WriteAheadLog.read(disk, config.identity(), _ -> {})) {
+            log.startWriting(SEGMENT_BYTES);
+            script.accept(new LogWriter(log, config));
+            log.sync();
+        }
+    }
+
+    /** Opens the directory as a start does, and returns the watermark of its snapshot. */
+    private long advanceSnapshot(String name) {
+        try (var disk = new FileDisk(directory.resolve(name))) {
+            ReplicaStorage.open(
+                            disk,
+                            new MemoryMarker(),
+                            createOptions(name).createCoreConfig(),
+                            SEGMENT_BYTES,
+                            1,
+                            new EpochRecorder())
+                    .log()
+                    .close();
+        }
+        return SavedState.loadSnapshot(directory.resolve(name)).watermarkMicros();
+    }
+
+    private String replayLogs(String... names) {
+        var recorder = new EpochRecorder();
+        SavedState.replayLogs(
+                createOptions("unused"),
+                Arrays.stream(names).map(directory::resolve).toList(),
+                recorder,
+                false);
+        return recorder.numbers;
+    }
+
+    private ReplicaOptions createOptions(String name) {
+        return new ReplicaOptions(new UUID(0, 1), 1, 0, directory.resolve(name));
+    }
+}
