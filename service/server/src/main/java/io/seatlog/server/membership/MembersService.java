@@ -9,7 +9,9 @@ import io.seatlog.api.members.MembersGrpc;
 import io.seatlog.command.ChangeResult;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.EpochSupport;
+import io.seatlog.command.LogStatus;
 import io.seatlog.command.Member;
+import io.seatlog.command.Metric;
 import io.seatlog.command.Promotion;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.replica.Replica;
@@ -68,8 +70,13 @@ public final class MembersService extends MembersGrpc.MembersImplBase {
 
     private EpochStatus createStatus() {
         Epoch epoch = replica.getLatestEpoch();
+        LogStatus logStatus = replica.getStatus();
+        // The executor passes the start only after the epoch's first log record is synced.
+        boolean hasState = logStatus.metrics().getOrDefault(Metric.EPOCH, 0L) == epoch.number()
+                && logStatus.metrics().getOrDefault(Metric.EXECUTED_WATERMARK_MICROS, 0L) > epoch.startMicros();
         EpochStatus.Builder status = constantStatus.toBuilder()
-                .setState(replica.getStatus().state().name())
+                .setState(logStatus.state().name())
+                .setHasState(hasState)
                 .setHistoryMicros(support.getHistoryMicros());
         if (status.getSelf().getId() < epoch.nextMemberId()) {
             status.setEpoch(encodeEpoch(epoch));
