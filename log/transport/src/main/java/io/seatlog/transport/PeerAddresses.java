@@ -2,7 +2,6 @@ package io.seatlog.transport;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,12 +40,12 @@ final class PeerAddresses {
         return isRemoved.test(memberId);
     }
 
-    /** IDs only grow, so one above all known ones belongs to a later epoch, of which this replica must be able to hear. */
+    /**
+     * A replica whose disk is empty or old must be able to hear of its epoch from any member. Its configuration lacks the later ones,
+     * and can lack those that vote until a promotion replaces them.
+     */
     boolean acceptsSender(int memberId) {
-        TransportOptions current = options;
-        return !isRemoved(memberId)
-                && (current.isPeer(memberId)
-                        || memberId > Collections.max(current.addresses().keySet()));
+        return memberId >= 0 && memberId != options.self() && !isRemoved(memberId);
     }
 
     void setPeers(TransportOptions newOptions, IntPredicate newIsRemoved) {

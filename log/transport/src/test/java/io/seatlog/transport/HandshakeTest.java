@@ -120,6 +120,28 @@ class HandshakeTest {
     }
 
     @Test
+    void voterReachesReplicaWhoseConfigurationAlreadyOmitsIt() throws Exception {
+        CertificateAuthority authority = createAuthority("trusted");
+        Node replaced = cluster.startNode(Transports.create(new TransportOptions(
+                cluster.clusterId,
+                7,
+                1,
+                cluster.addresses.subList(0, 2),
+                authority.issueCredentials(1, "b", List.of()))));
+        Node staying = cluster.startNode(Transports.create(new TransportOptions(
+                cluster.clusterId,
+                7,
+                0,
+                Map.of(0, cluster.addresses.getFirst(), 3, cluster.addresses.get(2)),
+                authority.issueCredentials(0, "a", List.of()))));
+
+        replaced.waitUntilConnected(0, staying, Lane.CONSENSUS);
+        replaced.transport().send(0, Lane.CONSENSUS, createMessage(9));
+
+        assertThat(staying.takeMessage().peer()).isEqualTo(1);
+    }
+
+    @Test
     void laterMemberReachesRemovedReplicaThatDoesNotKnowIt() throws Exception {
         CertificateAuthority authority = createAuthority("trusted");
         Node later = cluster.startNode(Transports.create(new TransportOptions(

@@ -213,16 +213,12 @@ class MembershipTest {
         deployment = TestDeployment.createPlaintext(directory);
         startCluster();
         stopServer("frankfurt");
-        for (String name : List.of("osaka", "lima")) {
-            requireSuccess(runCommand("member", "add", name + "=127.0.0.1", "--base-port", findFreePort()));
-            startServer(name, 2);
-            while (!runCommand("member", "list")
-                    .output()
-                    .matches("(?s).*%s +\\S+ +SERVING +\\d +voter +complete.*".formatted(name))) {
-                Thread.sleep(100);
-            }
-        }
-        requireSuccess(runCommand("member", "remove", "sydney", "tokyo"));
+        requireSuccess(runCommand("member", "add", "osaka=127.0.0.1", "--base-port", findFreePort()));
+        startVoter("osaka");
+        requireSuccess(
+                runCommand("member", "add", "lima=127.0.0.1", "--replace", "tokyo", "--base-port", findFreePort()));
+        startVoter("lima");
+        requireSuccess(runCommand("member", "remove", "sydney"));
         stopServer("sydney");
         stopServer("tokyo");
 
@@ -413,6 +409,15 @@ class MembershipTest {
             startServer(name, 2);
         }
         requireSuccess(runCommand("status", "--wait", "2m"));
+    }
+
+    private void startVoter(String name) throws IOException, InterruptedException {
+        startServer(name, 2);
+        while (!runCommand("member", "list")
+                .output()
+                .matches("(?s).*%s +\\S+ +SERVING +\\d +voter +complete.*".formatted(name))) {
+            Thread.sleep(100);
+        }
     }
 
     private void restartServer(String name, int maxClusterVersion) throws IOException {

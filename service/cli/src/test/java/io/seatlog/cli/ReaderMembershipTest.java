@@ -12,6 +12,7 @@ import io.seatlog.client.SeatClient;
 import io.seatlog.cluster.AdminConnection;
 import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.PortLayout;
+import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.reader.ReadReplica;
@@ -72,6 +73,37 @@ class ReaderMembershipTest {
         }
         try (ReadReplica restarted = startReader()) {
             sellSeat(restarted, 3);
+        }
+    }
+
+    @Test
+    void readerAndEmptyMemberFollowTheVotersThatTheirConfigurationOmits() throws Exception {
+        deployment = TestDeployment.createPlaintext(directory);
+        deployment.initializeReplicas();
+        for (String name : TestDeployment.NAMES) {
+            startServer(name);
+        }
+        TestDeployment.requireSuccess(runCommand("status", "--wait", "2m"));
+        int port =
+                PortLayout.assignFreePorts(List.of("osaka", "lima")).getFirst().httpPort();
+        TestDeployment.requireSuccess(runCommand(
+                "member",
+                "add",
+                "osaka=127.0.0.1",
+                "lima=127.0.0.1",
+                "--replace",
+                "tokyo",
+                "--replace",
+                "frankfurt",
+                "--base-port",
+                port));
+        ClusterConfig config = ConfigFile.loadConfig(deployment.configFile);
+        Objects.requireNonNull(servers.remove("sydney")).close();
+
+        servers.put("sydney", SeatServer.start(config, "sydney", directory.resolve("empty")));
+
+        try (ReadReplica reader = startReader(config)) {
+            sellSeat(reader, 1);
         }
     }
 
@@ -157,9 +189,13 @@ class ReaderMembershipTest {
     }
 
     private ReadReplica startReader() throws IOException {
+        return startReader(deployment.config);
+    }
+
+    private ReadReplica startReader(ClusterConfig config) throws IOException {
         var anyPort = new InetSocketAddress(InetAddress.ofLiteral(ReplicaConfig.DEFAULT_HOST), 0);
         return ReadReplica.start(
-                deployment.config,
+                config,
                 new ReaderOptions(
                         "edge", directory.resolve("edge"), anyPort, anyPort, Duration.ofSeconds(5), true, null),
                 () -> ClusterCredentials.loadCredentials(deployment.config));

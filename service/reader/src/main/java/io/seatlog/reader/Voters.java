@@ -9,9 +9,12 @@ import java.util.Set;
 
 /** The voting members of one epoch. */
 record Voters(List<ReplicaConfig> replicas, int maxFailures) {
-    /** Returns those of the later epoch of the two. An address in {@code config} takes precedence, as it does on a voter. */
+    /**
+     * Returns those of {@code epoch}, unless {@code config} is from a later one. With the same number, it can list learners and omit
+     * voters. An address in {@code config} takes precedence, as it does on a voter.
+     */
     static Voters selectLatest(ClusterConfig config, Epoch epoch) {
-        if (epoch.getNumber() <= config.getEpochNumber()) {
+        if (epoch.getNumber() < config.getEpochNumber()) {
             return new Voters(config.replicas(), config.getMaxFailures());
         }
         Map<Integer, ReplicaConfig> configured = config.getReplicasById();
