@@ -84,7 +84,7 @@ class EpochReplayTest {
         LogWriter commitCommand() {
             timestamp += 5 * SECOND;
             var builder = new BatchBuilder();
-            builder.addCommand((timestamp / 1000 << 16) + 0x7000, 1, new long[] {1}, 1, new ByteWriter(1));
+            builder.addCommand(((timestamp / 1000) << 16) + 0x7000, 1, new long[] {1}, 1, new ByteWriter(1));
             return commitProposal(createProposal(builder.build()));
         }
 
