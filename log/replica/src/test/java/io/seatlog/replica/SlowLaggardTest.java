@@ -39,13 +39,25 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class SlowLaggardTest {
     private static final long HEAP_BYTES = 32 << 20;
+    private static final int PART_COUNT = 400;
+    private static final int PART_BYTES = 64 << 10;
     private static final int COMMAND_BYTES = 40_000;
     private static final Duration COMMAND_INTERVAL = Duration.ofMillis(20);
 
     /** A quarter of the heap, and what one turn can add before the limit is applied. */
     private static final long MAX_RETAINED_BYTES = HEAP_BYTES / 4 + (2 << 20);
 
-    private record ConstantState(List<byte[]> parts) implements StateMachine {
+    /** No command changes it. A transfer omits the parts that the laggard has, so that one starts with none. */
+    private static final class ConstantState implements StateMachine {
+        private List<byte[]> parts;
+
+        ConstantState(int partCount) {
+            parts = IntStream.range(0, partCount)
+                    .mapToObj(index ->
+                            ByteBuffer.allocate(PART_BYTES).putInt(index).array())
+                    .toList();
+        }
+
         @Override
         public void execute(Command command, long timestampMicros, ByteWriter result) {}
 
@@ -56,7 +68,8 @@ class SlowLaggardTest {
 
         @Override
         public void restoreSnapshot(List<byte[]> restoredParts) {
-            assertThat(restoredParts.size()).isEqualTo(parts.size());
+            assertThat(restoredParts.size()).isEqualTo(PART_COUNT);
+            parts = List.copyOf(restoredParts);
         }
     }
 
@@ -64,9 +77,6 @@ class SlowLaggardTest {
     Path directory;
 
     private final UUID clusterId = UUID.randomUUID();
-    private final StateMachine state = new ConstantState(IntStream.range(0, 400)
-            .mapToObj(index -> ByteBuffer.allocate(64 << 10).putInt(index).array())
-            .toList());
     private final List<Replica> replicas = new ArrayList<>();
     private long submittedBytes;
 
@@ -92,6 +102,7 @@ class SlowLaggardTest {
         runLoadUntil(() -> replicas.get(2).getStatus().state() == LogStatus.State.SERVING);
         // It serves from a lag of 2.5 s, and its peers retain only 2 s.
         runLoadUntil(() -> replicas.get(2).getStatus().notices().isEmpty());
+        assertThat(getMetric(2, Metric.SNAPSHOT_RECEIVED_BYTES_TOTAL)).isGreaterThan((long) PART_COUNT * PART_BYTES);
     }
 
     @Test
@@ -131,7 +142,7 @@ class SlowLaggardTest {
                 options,
                 options.createCoreConfig(
                         new HeapBudget(HEAP_BYTES / 8, HEAP_BYTES / 4, maxQueuedBytes, HEAP_BYTES / 2, 0)),
-                state,
+                new ConstantState(bytesPerSecond == 0 ? PART_COUNT : 0),
                 Transports.createEmulated(new TransportOptions(clusterId, 0, index, addresses), emulation),
                 listener));
         return emulation;
