@@ -1,7 +1,7 @@
 import { AccessDeniedError, CursorExpiredError, InvalidRequestError, type SeatlogError } from "./errors.js";
 import { parseJson } from "./json.js";
 import type { HttpResponse, TransportFailure } from "./replica.js";
-import type { Refused } from "./types.js";
+import type { Refused, Unknown } from "./types.js";
 
 export interface HttpCall<T> {
   readonly path: string;
@@ -25,7 +25,8 @@ export type Attempt<T> =
       readonly retryAfterMs: number;
       readonly cause: string;
     }
-  | { readonly kind: "unknown"; readonly cause: string };
+  /** With a status, no further attempt with the request ID executes, but another attempt may have. */
+  | { readonly kind: "unknown"; readonly status?: Unknown["status"]; readonly cause: string };
 
 export function classifyAttempt<T>(call: HttpCall<T>, url: URL, result: HttpResponse | TransportFailure): Attempt<T> {
   if ("error" in result) {
@@ -48,7 +49,13 @@ export function classifyAttempt<T>(call: HttpCall<T>, url: URL, result: HttpResp
 
 function classifyResponse<T>(call: HttpCall<T>, url: URL, response: HttpResponse): Attempt<T> {
   const { statusCode } = response;
-  if (statusCode === 200) return { kind: "answered", value: call.parseResponse(response) };
+  if (statusCode === 200) {
+    const value = call.parseResponse(response);
+    const { status } = value as { status?: string };
+    return status === "REQUEST_EXPIRED" || status === "REQUEST_ID_CONFLICT"
+      ? { kind: "unknown", status, cause: `${url.host}: ${status}` }
+      : { kind: "answered", value };
+  }
   const body = parseJson(response.body) as { error?: string; status?: string; retryAfterMs?: number };
   const message = body.error ?? body.status;
   if (message === undefined) throw new Error(`HTTP ${statusCode} has neither an error nor a status`);

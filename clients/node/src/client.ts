@@ -8,7 +8,9 @@ import { SeatMap } from "./seat-map.js";
 import type * as api from "./types.js";
 
 const HOLD_VALIDITY_MS = 60_000;
+const MAX_WAIT_MS = 20_000;
 
+type ExpectedFields = Readonly<Record<string, api.Id>>;
 type QueryValue = string | api.Id | readonly api.Id[] | undefined;
 
 /** Whether `result` has an expiry that has already passed on this machine's clock. */
@@ -121,7 +123,8 @@ export class SeatlogClient {
 
   /** A linearizable read. */
   async getSeat(seat: number): Promise<api.Seat> {
-    return this.#readValue({ path: `/v1/seats/${formatInteger(seat, "seat")}`, parseResponse: parseBody<api.Seat> });
+    const path = `/v1/seats/${formatInteger(seat, "seat")}`;
+    return this.#readValue({ path, parseResponse: (response) => parseBody<api.Seat>(response, { seat }) });
   }
 
   async getSeatMap(range: { readonly firstSeat?: number; readonly seatCount?: number } = {}): Promise<SeatMap> {
@@ -131,11 +134,16 @@ export class SeatlogClient {
 
   /** A linearizable read. Resolves to undefined unless the owner has this cart. */
   async findCart({ cartId, owner, events }: api.CartRef): Promise<api.Cart | undefined> {
-    return this.#findValue(`/v1/carts/${formatInteger(cartId, "cartId")}${formatQuery({ owner, events })}`);
+    return this.#findValue(`/v1/carts/${formatInteger(cartId, "cartId")}${formatQuery({ owner, events })}`, {
+      cartId,
+      owner,
+    });
   }
 
   async findEvent(eventId: api.Id, options: api.StaleRead = {}): Promise<api.EventInfo | undefined> {
-    return this.#findValue(`/v1/events/${formatInteger(eventId, "eventId")}${formatQuery({ ...options })}`);
+    return this.#findValue(`/v1/events/${formatInteger(eventId, "eventId")}${formatQuery({ ...options })}`, {
+      eventId,
+    });
   }
 
   async findSectionMap(
@@ -144,7 +152,7 @@ export class SeatlogClient {
     options: api.StaleRead = {},
   ): Promise<api.SectionMap | undefined> {
     const path = `/v1/events/${formatInteger(eventId, "eventId")}/sections/${formatInteger(section, "section")}`;
-    return this.#findValue(path + formatQuery({ ...options }));
+    return this.#findValue(path + formatQuery({ ...options }), { eventId });
   }
 
   async listCarts(
@@ -158,7 +166,9 @@ export class SeatlogClient {
   /** Returns one page of the successful changes. */
   async readChanges(query: api.ChangeQuery): Promise<api.ChangePage> {
     const path = `/v1/changes${formatQuery({ ...query })}`;
-    return this.#readValue({ path, waitMs: query.waitMs, parseResponse: parseBody<api.ChangePage> });
+    // The replica rejects a value out of range. An untyped caller can pass a string.
+    const waitMs = Math.min(Math.max(Number.parseInt(String(query.waitMs)) || 0, 0), MAX_WAIT_MS);
+    return this.#readValue({ path, waitMs, parseResponse: parseBody<api.ChangePage> });
   }
 
   /** Reads from the history who had a seat at a time. */
@@ -210,12 +220,13 @@ export class SeatlogClient {
           cause: attempt.cause,
         };
       case "unknown":
-        return { outcome: "unknown", requestId, status: "OUTCOME_UNKNOWN", cause: attempt.cause };
+        return { outcome: "unknown", requestId, status: attempt.status ?? "OUTCOME_UNKNOWN", cause: attempt.cause };
     }
   }
 
-  #findValue<T>(path: string): Promise<T | undefined> {
-    return this.#readValue<T | undefined>({ path, parseResponse: parseBody<T>, missing: { value: undefined } });
+  #findValue<T>(path: string, expectedFields: ExpectedFields): Promise<T | undefined> {
+    const parseResponse = (response: HttpResponse) => parseBody<T>(response, expectedFields);
+    return this.#readValue<T | undefined>({ path, parseResponse, missing: { value: undefined } });
   }
 
   async #readValue<T>(call: HttpCall<T>): Promise<T> {
@@ -226,8 +237,13 @@ export class SeatlogClient {
 }
 
 // eslint-disable-next-line @typescript-eslint/no-unnecessary-type-parameters -- The route determines the type.
-function parseBody<T>(response: HttpResponse): T {
-  return parseJson(response.body) as T;
+function parseBody<T>(response: HttpResponse, expectedFields: ExpectedFields = {}): T {
+  const body = parseJson(response.body) as ExpectedFields;
+  for (const [name, expected] of Object.entries(expectedFields)) {
+    if (String(body[name]) !== String(expected))
+      throw new Error(`${name} is ${String(body[name])}; expected ${expected}`);
+  }
+  return body as T;
 }
 
 function formatQuery(parameters: Readonly<Record<string, QueryValue>>): string {

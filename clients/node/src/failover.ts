@@ -1,7 +1,7 @@
 import { type Attempt, classifyAttempt, type HttpCall } from "./attempt.js";
 import { CursorExpiredError, InvalidRequestError, type SeatlogError } from "./errors.js";
 import { MemberList } from "./members.js";
-import type { Replica } from "./replica.js";
+import type { Replica, TransportFailure } from "./replica.js";
 
 export interface ClientOptions {
   /** The replicas' HTTP URLs, nearest first. List a load balancer twice to hedge through it. */
@@ -61,14 +61,14 @@ export class Failover {
     const waitMs = call.waitMs ?? 0;
     const deadlineMs = performance.now() + this.#timeoutMs + waitMs;
     const targets = this.#rankTargets();
-    // A malformed answer changes nothing, and the next query follows anyway.
-    if (targets[0]) this.#members.queryIfDue(targets[0].replica, headers).catch(() => undefined);
+    this.#members.queryIfDue(headers);
     const completed: [Target, Attempt<T>][] = [];
     let notifyCompletion = () => {};
     let hedgeAtMs = 0;
     let unknownCause: string | undefined;
     let refusal: Extract<Attempt<T>, { kind: "refused" }> | undefined;
     let rejection: SeatlogError | undefined;
+    let unusableId: Extract<Attempt<T>, { kind: "unknown" }> | undefined;
 
     for (;;) {
       const nowMs = performance.now();
@@ -79,6 +79,7 @@ export class Failover {
         let delayMs = RETRY_DELAY_MS;
         if (attempt.kind === "unknown") {
           unknownCause = attempt.cause;
+          if (attempt.status) unusableId = attempt;
         } else if (attempt.kind === "refused") {
           refusal = attempt;
           target.remainingRefusals--;
@@ -94,10 +95,12 @@ export class Failover {
 
       const pending = targets.filter((target) => target.isPending);
       const isUnresolved = call.body !== undefined && unknownCause !== undefined;
+      // With an unusable ID, only an attempt that is still open can return the result.
       const [next] = targets
-        .filter((target) => !target.isPending && (target.remainingRefusals > 0 || isUnresolved))
+        .filter((target) => !unusableId && !target.isPending && (target.remainingRefusals > 0 || isUnresolved))
         .sort((first, second) => first.notBeforeMs - second.notBeforeMs);
       if (nowMs >= deadlineMs || this.#isClosed || (!next && pending.length === 0)) {
+        if (unusableId) return unusableId;
         const cause = pending[0] ? `${pending[0].replica.url.host}: no response in time` : unknownCause;
         const mayHaveExecuted = call.body !== undefined && cause !== undefined;
         // A replica that has not answered may still retain the cursor.
@@ -154,9 +157,13 @@ export class Failover {
 
 /** An attempt continues after its call has ended, so that a late response ends the suspicion. */
 async function sendAttempt<T>(replica: Replica, call: HttpCall<T>, headers: Record<string, string>) {
-  const result = await replica.sendRequest(call.path, call.body, headers, ATTEMPT_TIMEOUT_MS + (call.waitMs ?? 0));
+  const result = await replica
+    .sendRequest(call.path, call.body, headers, ATTEMPT_TIMEOUT_MS + (call.waitMs ?? 0))
+    // Node.js throws for invalid options before it sends anything, and nobody would catch that.
+    .catch((error: unknown): TransportFailure => ({ error: new Error(String(error)), stage: "unsent" }));
   const attempt = classifyAttempt(call, replica.url, result);
-  const isFaulty = attempt.kind === "unknown" || (attempt.kind === "refused" && attempt.status === "NO_QUORUM");
+  const isFaulty =
+    (attempt.kind === "unknown" && !attempt.status) || (attempt.kind === "refused" && attempt.status === "NO_QUORUM");
   replica.suspectedUntilMs = isFaulty ? performance.now() + SUSPICION_MS : 0;
   return attempt;
 }

@@ -28,7 +28,7 @@ export function formatInteger(value: number | bigint, field: string): string {
 
 /** An ID becomes a bigint only if a number would round it. */
 export function parseJson(body: Buffer): unknown {
-  // The routes of events and carts quote such IDs themselves.
+  // Release 0.5.0 does not quote the owners of numbered seats.
   const text = body.toString().replace(/"owner":(\d{16,})/g, '"owner":"$1"');
   return JSON.parse(text, (name, value: unknown) => (ID_FIELDS.has(name) ? convertIds(value) : value));
 }

@@ -37,14 +37,19 @@ export class MemberList {
     this.#ca = ca;
   }
 
-  /** Asks `source` for the members, unless any replica was asked recently. */
-  async queryIfDue(source: Replica, headers: Record<string, string>): Promise<void> {
+  /** Asks every endpoint in the background, since any one can be dead, cut off, a reader or a proxy. */
+  queryIfDue(headers: Record<string, string>): void {
     if (performance.now() < this.#queryAtMs) return;
-    this.#queryAtMs = performance.now() + QUERY_INTERVAL_MS;
+    this.#queryAtMs = performance.now() + FIRST_QUERY_DELAY_MS;
+    // A malformed answer changes nothing, and the next query follows anyway.
+    for (const source of this.replicas) this.#queryMembers(source, headers).catch(() => undefined);
+  }
+
+  async #queryMembers(source: Replica, headers: Record<string, string>): Promise<void> {
     const result = await source.sendRequest("/v1/members", undefined, headers, QUERY_INTERVAL_MS);
-    if ("error" in result || result.statusCode === 503) {
-      this.#queryAtMs = performance.now() + FIRST_QUERY_DELAY_MS;
-    } else if (result.statusCode === 200 && result.headers["seatlog-response"] !== undefined && !this.#isClosed) {
+    if ("error" in result || result.statusCode === 503) return;
+    this.#queryAtMs = performance.now() + QUERY_INTERVAL_MS;
+    if (result.statusCode === 200 && result.headers["seatlog-response"] !== undefined && !this.#isClosed) {
       this.#applyResponse(source.url, parseJson(result.body) as MembersResponse);
     }
   }

@@ -41,7 +41,7 @@ export type SeatState = "FREE" | "HELD" | "SOLD";
 export type CartState = "HELD" | "SOLD" | "RELEASED" | "REFUNDED" | "EXPIRED";
 export type EventState = "OPEN" | "CLOSED" | "CANCELLED" | "ARCHIVED";
 
-/** Durable and ordered, whatever the status. After REQUEST_EXPIRED, an earlier call may have executed: read the state. */
+/** Durable and ordered, whatever the status. */
 export interface Executed {
   readonly outcome: "executed";
   readonly requestId: string;
@@ -72,11 +72,15 @@ export interface Refused {
   readonly cause: string;
 }
 
-/** The command may have executed, or may still execute. Repeat the call with this request ID. */
+/**
+ * The command may have executed, or may still execute. After OUTCOME_UNKNOWN, repeat the call with this request ID.
+ * After REQUEST_EXPIRED, that is futile: read the state, or use a new ID if a second execution is harmless. After
+ * REQUEST_ID_CONFLICT, repeat the first command unchanged.
+ */
 export interface Unknown {
   readonly outcome: "unknown";
   readonly requestId: string;
-  readonly status: "OUTCOME_UNKNOWN";
+  readonly status: "OUTCOME_UNKNOWN" | "REQUEST_EXPIRED" | "REQUEST_ID_CONFLICT";
   readonly cause: string;
 }
 

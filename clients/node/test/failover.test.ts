@@ -82,6 +82,51 @@ for (const [name, failure] of Object.entries(FAILURES)) {
   });
 }
 
+void test("takes an expired request ID for unknown, unless an open attempt has the result", async () => {
+  const expire = createScript(200, { status: "REQUEST_EXPIRED" });
+  const result = await (await connectClient([expire])).holdSeats(HOLD);
+  assert.deepEqual([result.outcome, result.status], ["unknown", "REQUEST_EXPIRED"]);
+
+  let executeFirstAttempt = () => {};
+  const client = await connectClient([
+    (response, requestId) => {
+      executeFirstAttempt = () => {
+        execute(response, requestId);
+      };
+    },
+    (response, requestId) => {
+      expire(response, requestId);
+      setTimeout(executeFirstAttempt, 200);
+    },
+  ]);
+  assert.equal((await client.holdSeats(HOLD)).status, "OK");
+});
+
+void test("ignores the response to another read", async () => {
+  const client = await connectClient([2, 1].map((seat) => createScript(200, { seat, state: "FREE" })));
+  assert.equal((await client.getSeat(1)).seat, 1);
+});
+
+void test("lets the caller catch an invalid waitMs", async () => {
+  const client = await connectClient([reject]);
+  await assert.rejects(client.readChanges({ waitMs: -5000 }), InvalidRequestError);
+  await assert.rejects(client.readChanges({ waitMs: "100" as unknown as number }), InvalidRequestError);
+});
+
+void test("asks for the members beyond a first endpoint that has none", async () => {
+  const client = await connectClient([execute, execute]);
+  const askedPorts = new Set<number | undefined>();
+  answerMembersQuery = (response) => {
+    askedPorts.add(response.socket?.localPort);
+    response.writeHead(404).end();
+  };
+  for (let count = 0; count < 100 && askedPorts.size < 2; count++) {
+    await client.holdSeats(HOLD);
+    await sleep(50);
+  }
+  assert.equal(askedPorts.size, 2);
+});
+
 void test("prefers the replica that answered", async () => {
   let silentCount = 0;
   const client = await connectClient([() => silentCount++, execute]);

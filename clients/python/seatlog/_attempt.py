@@ -7,6 +7,7 @@ from typing import Generic, Literal, TypeAlias, TypeVar
 
 from seatlog._replica import HttpResponse, TransportFailure
 from seatlog.errors import AccessDeniedError, CursorExpiredError, InvalidRequestError, SeatlogError
+from seatlog.types import Executed
 
 T = TypeVar("T")
 
@@ -28,7 +29,16 @@ class NoAnswer:
     cause: str
 
 
-Attempt: TypeAlias = Answer[T] | Refusal | NoAnswer | SeatlogError
+@dataclass(frozen=True)
+class UnusableId:
+    """No further attempt with the request ID executes, but another attempt may have."""
+
+    status: Literal["REQUEST_EXPIRED", "REQUEST_ID_CONFLICT"]
+    cause: str
+
+
+Failure: TypeAlias = Refusal | NoAnswer | UnusableId
+Attempt: TypeAlias = Answer[T] | Failure | SeatlogError
 
 
 @dataclass(frozen=True)
@@ -61,7 +71,10 @@ def classify_attempt(call: HttpCall[T], address: str, result: HttpResponse | Tra
 
 def _classify_response(call: HttpCall[T], address: str, response: HttpResponse) -> Attempt[T]:
     if response.status_code == 200:
-        return Answer(call.parse_response(response))
+        value = call.parse_response(response)
+        if isinstance(value, Executed) and (value.status == "REQUEST_EXPIRED" or value.status == "REQUEST_ID_CONFLICT"):
+            return UnusableId(value.status, f"{address}: {value.status}")
+        return Answer(value)
     body = json.loads(response.body)
     message = body.get("error") or body["status"]
     cause = f"{address}: {message}"

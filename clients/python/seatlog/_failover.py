@@ -1,5 +1,6 @@
 import contextlib
 import math
+import os
 import queue
 import random
 import re
@@ -11,7 +12,7 @@ from dataclasses import dataclass
 from os import PathLike
 from typing import TypeVar
 
-from seatlog._attempt import Answer, Attempt, HttpCall, NoAnswer, Refusal, classify_attempt
+from seatlog._attempt import Answer, Attempt, Failure, HttpCall, NoAnswer, Refusal, UnusableId, classify_attempt
 from seatlog._members import MemberList
 from seatlog._replica import Replica
 from seatlog.errors import CursorExpiredError, InvalidRequestError, SeatlogError
@@ -46,8 +47,9 @@ class _CallState:
         self._no_answer: NoAnswer | None = None
         self._refusal: Refusal | None = None
         self._rejection: SeatlogError | None = None
+        self._unusable_id: UnusableId | None = None
 
-    def record_failure(self, target: _Target, failure: Refusal | NoAnswer | SeatlogError) -> None:
+    def record_failure(self, target: _Target, failure: Failure | SeatlogError) -> None:
         target.is_pending = False
         delay_s = _RETRY_DELAY_S
         if isinstance(failure, NoAnswer):
@@ -56,6 +58,8 @@ class _CallState:
             self._refusal = failure
             target.remaining_refusals -= 1
             delay_s = failure.retry_after_ms / 1000 or delay_s
+        elif isinstance(failure, UnusableId):
+            self._unusable_id = failure
         else:
             self._rejection = failure
             # Replicas can differ in their tokens and their retention, but not in what is valid.
@@ -67,12 +71,17 @@ class _CallState:
         return [target for target in self._targets if target.is_pending]
 
     def find_next_target(self) -> _Target | None:
+        # Only an attempt that is still open can return the result.
+        if self._unusable_id:
+            return None
         is_unresolved = self._is_command and self._no_answer is not None
         candidates = (t for t in self._targets if not t.is_pending and (t.remaining_refusals > 0 or is_unresolved))
         return min(candidates, key=lambda target: target.not_before_s, default=None)
 
-    def conclude_call(self) -> Refusal | NoAnswer:
+    def conclude_call(self) -> Failure:
         """A command is unknown if any attempt is, and otherwise refused or rejected."""
+        if self._unusable_id:
+            return self._unusable_id
         pending = self.list_pending()
         no_answer = NoAnswer(f"{pending[0].replica.url.netloc}: no response in time") if pending else self._no_answer
         failure = no_answer or self._refusal
@@ -104,16 +113,20 @@ class Failover:
         for url in (replica.url for replica in self._members.replicas):
             if token is not None and url.scheme == "http" and not _LOOPBACK_HOST.fullmatch(str(url.hostname)):
                 raise ValueError(f"endpoint is {url.geturl()!r}; expected https or loopback, because there is a token")
+        self._process_id = os.getpid()
         self._token = token
         self._timeout_s = timeout_s
         self._hedge_delay_s = hedge_delay_s
 
-    def send_call(self, call: HttpCall[T]) -> Answer[T] | Refusal | NoAnswer:
+    def send_call(self, call: HttpCall[T]) -> Answer[T] | Failure:
+        if self._process_id != os.getpid():
+            # After a fork, the processes would read each other's responses, and a lock can be held for good.
+            self._members = self._members.copy_without_connections()
+            self._process_id = os.getpid()
         headers = self._create_headers(call)
         deadline_s = time.monotonic() + self._timeout_s + call.wait_s
         state = _CallState(self._members.replicas, is_command=call.body is not None)
-        if first_target := state.find_next_target():
-            self._members.query_if_due(first_target.replica, headers)
+        self._members.query_if_due(headers)
         completed: queue.SimpleQueue[tuple[_Target, Attempt[T]]] = queue.SimpleQueue()
         hedge_at_s = 0.0
 
@@ -151,7 +164,9 @@ class Failover:
         return headers
 
     def close(self) -> None:
-        self._members.close()
+        # The connections and locks of a parent process are not this one's to close.
+        if self._process_id == os.getpid():
+            self._members.close()
 
 
 def _send_attempt(replica: Replica, call: HttpCall[T], headers: Mapping[str, str]) -> Attempt[T]:

@@ -1,4 +1,5 @@
 import contextlib
+import copy
 import json
 import ssl
 import threading
@@ -37,22 +38,31 @@ class MemberList:
         self._query_at_s = time.monotonic() + _FIRST_QUERY_DELAY_S
         self._is_closed = False
 
-    def query_if_due(self, source: Replica, headers: Mapping[str, str]) -> None:
-        """Asks source for the members in the background, unless any replica was asked recently."""
+    def copy_without_connections(self) -> "MemberList":
+        """Takes no lock, which a thread of the parent process may have held."""
+        members = copy.copy(self)
+        members.replicas = [Replica(replica.url.geturl(), self._tls_context) for replica in self.replicas]
+        members._lock = threading.Lock()
+        return members
+
+    def query_if_due(self, headers: Mapping[str, str]) -> None:
+        """Asks every endpoint in the background, since any one can be dead, cut off, a reader or a proxy."""
         with self._lock:
             if time.monotonic() < self._query_at_s:
                 return
-            self._query_at_s = time.monotonic() + _QUERY_INTERVAL_S
-        threading.Thread(
-            target=self._query_members, args=(source, headers), name="seatlog-members", daemon=True
-        ).start()
+            self._query_at_s = time.monotonic() + _FIRST_QUERY_DELAY_S
+        for source in self.replicas:
+            threading.Thread(
+                target=self._query_members, args=(source, headers), name="seatlog-members", daemon=True
+            ).start()
 
     def _query_members(self, source: Replica, headers: Mapping[str, str]) -> None:
         result = source.send_request("/v1/members", None, headers, _QUERY_INTERVAL_S)
+        if isinstance(result, TransportFailure) or result.status_code == HTTPStatus.SERVICE_UNAVAILABLE:
+            return
         with self._lock:
-            if isinstance(result, TransportFailure) or result.status_code == HTTPStatus.SERVICE_UNAVAILABLE:
-                self._query_at_s = time.monotonic() + _FIRST_QUERY_DELAY_S
-            elif result.status_code == HTTPStatus.OK and "seatlog-response" in result.headers and not self._is_closed:
+            self._query_at_s = time.monotonic() + _QUERY_INTERVAL_S
+            if result.status_code == HTTPStatus.OK and "seatlog-response" in result.headers and not self._is_closed:
                 # A malformed answer changes no replica, and the next query follows anyway.
                 with contextlib.suppress(ValueError, KeyError, TypeError):
                     self._apply_response(source, json.loads(result.body))

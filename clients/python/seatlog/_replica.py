@@ -2,12 +2,15 @@ import http.client
 import selectors
 import ssl
 import threading
+import time
 import urllib.parse
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Literal
 
 _MAX_IDLE_CONNECTIONS = 256
+# A firewall drops an idle connection without notice, and each attempt on one would wait for its timeout.
+_MAX_IDLE_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -37,7 +40,8 @@ class Replica:
         self.address = (self.url.hostname, self.url.port or (443 if self.url.scheme == "https" else 80))
         self._tls_context = tls_context
         self._lock = threading.Lock()
-        self._idle_connections: list[http.client.HTTPConnection] = []
+        # With the value of time.monotonic() at their last use.
+        self._idle_connections: list[tuple[http.client.HTTPConnection, float]] = []
         self._is_closed = False
 
     def send_request(
@@ -60,17 +64,17 @@ class Replica:
             if self._is_closed or response.will_close or len(self._idle_connections) >= _MAX_IDLE_CONNECTIONS:
                 connection.close()
             else:
-                self._idle_connections.append(connection)
+                self._idle_connections.append((connection, time.monotonic()))
         return result
 
     def _take_idle_connection(self) -> http.client.HTTPConnection | None:
         with self._lock:
             while self._idle_connections:
-                connection = self._idle_connections.pop()
+                connection, used_at_s = self._idle_connections.pop()
                 # An idle connection is readable only if the replica has closed it.
                 with selectors.DefaultSelector() as selector:
                     selector.register(connection.sock, selectors.EVENT_READ)
-                    if not selector.select(0):
+                    if time.monotonic() - used_at_s < _MAX_IDLE_S and not selector.select(0):
                         return connection
                 connection.close()
         return None
@@ -88,4 +92,4 @@ class Replica:
         with self._lock:
             self._is_closed = True
             while self._idle_connections:
-                self._idle_connections.pop().close()
+                self._idle_connections.pop()[0].close()

@@ -3,7 +3,7 @@ from collections.abc import Callable, Sequence
 from os import PathLike
 from typing import Literal, Self, TypeVar
 
-from seatlog._attempt import Answer, HttpCall, Refusal
+from seatlog._attempt import Answer, HttpCall, Refusal, UnusableId
 from seatlog._failover import Failover
 from seatlog._json import convert_to_camel_case, format_json, parse_json
 from seatlog._replica import HttpResponse
@@ -26,15 +26,17 @@ from seatlog.types import (
     SectionMap,
     SoldCart,
     Unknown,
+    UnknownStatus,
 )
 
 T = TypeVar("T")
 
 _HOLD_VALIDITY_MS = 60_000
+_MAX_WAIT_MS = 20_000
 
 
 class SeatlogClient:
-    """A command executes at most once, however many replicas it is sent to. Thread-safe; create one per process.
+    """A command executes at most once, however many replicas it is sent to. Thread-safe, and usable after a fork.
 
     Every command takes a request_id, whose default is a new one. Pass that of an Unknown result, with the same
     arguments, to learn its outcome. With a version, a command fails unless the event or cart has that version.
@@ -221,7 +223,7 @@ class SeatlogClient:
 
     def get_seat(self, seat: int) -> Seat:
         """A linearizable read."""
-        return self._read_value(HttpCall(f"/v1/seats/{seat:d}", _create_parser(Seat)))
+        return self._read_value(HttpCall(f"/v1/seats/{seat:d}", _create_parser(Seat, seat=seat)))
 
     def get_seat_map(self, *, first_seat: int | None = None, seat_count: int | None = None) -> SeatMap:
         path = _append_query("/v1/seat-map", first_seat=first_seat, seat_count=seat_count)
@@ -230,17 +232,22 @@ class SeatlogClient:
     def find_cart(self, cart: CartRef) -> Cart | None:
         """A linearizable read. Returns None unless the owner has this cart."""
         return self._find_value(
-            Cart, _append_query(f"/v1/carts/{cart.cart_id:d}", owner=cart.owner, events=cart.events)
+            Cart,
+            _append_query(f"/v1/carts/{cart.cart_id:d}", owner=cart.owner, events=cart.events),
+            cart_id=cart.cart_id,
+            owner=cart.owner,
         )
 
     def find_event(self, event_id: int, *, max_staleness_ms: int | None = None) -> EventInfo | None:
-        return self._find_value(EventInfo, _append_query(f"/v1/events/{event_id:d}", max_staleness_ms=max_staleness_ms))
+        return self._find_value(
+            EventInfo, _append_query(f"/v1/events/{event_id:d}", max_staleness_ms=max_staleness_ms), event_id=event_id
+        )
 
     def find_section_map(
         self, event_id: int, section: int, *, max_staleness_ms: int | None = None
     ) -> SectionMap | None:
         path = _append_query(f"/v1/events/{event_id:d}/sections/{section:d}", max_staleness_ms=max_staleness_ms)
-        return self._find_value(SectionMap, path)
+        return self._find_value(SectionMap, path, event_id=event_id)
 
     def list_carts(
         self, owner: int, *, after: int | None = None, limit: int | None = None, max_staleness_ms: int | None = None
@@ -271,7 +278,9 @@ class SeatlogClient:
             wait_ms=wait_ms,
             **{"from": start},
         )
-        return self._read_value(HttpCall(path, _create_parser(ChangePage), wait_s=wait_ms / 1000))
+        # The replica rejects a value out of range.
+        wait_s = min(max(wait_ms, 0), _MAX_WAIT_MS) / 1000
+        return self._read_value(HttpCall(path, _create_parser(ChangePage), wait_s=wait_s))
 
     def get_ownership(
         self, seat: int, *, event: int | None = None, section: int | None = None, time_ms: int | None = None
@@ -301,10 +310,13 @@ class SeatlogClient:
             return end.value
         if isinstance(end, Refusal):
             return Refused(request_id=request_id, status=end.status, retry_after_ms=end.retry_after_ms, cause=end.cause)
-        return Unknown(request_id=request_id, cause=end.cause)
+        status: UnknownStatus = end.status if isinstance(end, UnusableId) else "OUTCOME_UNKNOWN"
+        return Unknown(request_id=request_id, status=status, cause=end.cause)
 
-    def _find_value(self, value_type: type[T], path: str) -> T | None:
-        return self._read_value(HttpCall[T | None](path, _create_parser(value_type), missing=Answer(None)))
+    def _find_value(self, value_type: type[T], path: str, **expected_fields: int) -> T | None:
+        return self._read_value(
+            HttpCall[T | None](path, _create_parser(value_type, **expected_fields), missing=Answer(None))
+        )
 
     def _read_value(self, call: HttpCall[T]) -> T:
         end = self._failover.send_call(call)
@@ -313,8 +325,15 @@ class SeatlogClient:
         return end.value
 
 
-def _create_parser(value_type: type[T]) -> Callable[[HttpResponse], T]:
-    return lambda response: parse_json(value_type, response.body)
+def _create_parser(value_type: type[T], **expected_fields: int) -> Callable[[HttpResponse], T]:
+    def parse_response(response: HttpResponse) -> T:
+        value = parse_json(value_type, response.body)
+        for name, expected in expected_fields.items():
+            if getattr(value, name) != expected:
+                raise ValueError(f"{name} is {getattr(value, name)}; expected {expected}")
+        return value
+
+    return parse_response
 
 
 def _parse_seat_map(response: HttpResponse) -> SeatMap:

@@ -41,6 +41,7 @@ Status: TypeAlias = Literal[
     "LIMIT_GROUP_RETIRED",
     "REFUND_DENIED",
 ]
+UnknownStatus: TypeAlias = Literal["OUTCOME_UNKNOWN", "REQUEST_EXPIRED", "REQUEST_ID_CONFLICT"]
 SeatState: TypeAlias = Literal["FREE", "HELD", "SOLD"]
 CartState: TypeAlias = Literal["HELD", "SOLD", "RELEASED", "REFUNDED", "EXPIRED"]
 EventState: TypeAlias = Literal["OPEN", "CLOSED", "CANCELLED", "ARCHIVED"]
@@ -85,10 +86,7 @@ class CartRef:
 
 @dataclass(frozen=True, kw_only=True)
 class Executed:
-    """Durable and ordered, whatever the status.
-
-    After REQUEST_EXPIRED, an earlier call may have executed: read the state.
-    """
+    """Durable and ordered, whatever the status."""
 
     request_id: str
     status: Status
@@ -122,10 +120,14 @@ class Refused:
 
 @dataclass(frozen=True, kw_only=True)
 class Unknown:
-    """The command may have executed, or may still execute. Repeat the call with this request ID."""
+    """The command may have executed, or may still execute.
+
+    After OUTCOME_UNKNOWN, repeat the call with this request ID. After REQUEST_EXPIRED, that is futile: read the state,
+    or use a new ID if a second execution is harmless. After REQUEST_ID_CONFLICT, repeat the first command unchanged.
+    """
 
     request_id: str
-    status: Literal["OUTCOME_UNKNOWN"] = "OUTCOME_UNKNOWN"
+    status: UnknownStatus = "OUTCOME_UNKNOWN"
     cause: str
 
 

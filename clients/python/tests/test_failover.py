@@ -1,10 +1,12 @@
 import json
+import os
 import threading
 import time
 import unittest
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import TypeAlias
+from unittest import mock
 
 from seatlog import (
     AccessDeniedError,
@@ -93,6 +95,63 @@ class FailoverTest(unittest.TestCase):
             with self.subTest(name):
                 self.assertEqual(self.connect_client(failure, EXECUTE).hold_cart(1, [], owner=1, ttl_ms=1).status, "OK")
                 self.assertEqual(len(set(self.received_bodies)), 1)
+
+    def test_expired_request_id_is_unknown_unless_an_open_attempt_has_the_result(self) -> None:
+        expire = create_script(200, status="REQUEST_EXPIRED")
+        has_expired = threading.Event()
+
+        def expire_and_notify(handler: BaseHTTPRequestHandler, request_id: str) -> None:
+            expire(handler, request_id)
+            has_expired.set()
+
+        def execute_late(handler: BaseHTTPRequestHandler, request_id: str) -> None:
+            has_expired.wait()
+            time.sleep(0.2)
+            EXECUTE(handler, request_id)
+
+        result = hold_seat(self.connect_client(expire))
+        self.assertEqual((type(result), result.status), (Unknown, "REQUEST_EXPIRED"))
+        self.assertEqual(hold_seat(self.connect_client(execute_late, expire_and_notify)).status, "OK")
+
+    def test_ignores_the_response_to_another_read(self) -> None:
+        client = self.connect_client(*(create_script(200, seat=seat, state="FREE") for seat in (2, 1)))
+        self.assertEqual(client.get_seat(1).seat, 1)
+
+    def test_reuses_a_connection_neither_after_a_fork_nor_after_a_long_pause(self) -> None:
+        ports = []
+
+        def execute_and_keep_alive(handler: BaseHTTPRequestHandler, request_id: str) -> None:
+            ports.append(handler.client_address[1])
+            body = json.dumps({"requestId": request_id, "status": "OK"})
+            head = f"HTTP/1.1 200 OK\r\nSeatlog-Response: 1\r\nContent-Length: {len(body)}\r\n\r\n"
+            handler.wfile.write((head + body).encode())
+            handler.close_connection = False
+
+        client = self.connect_client(execute_and_keep_alive)
+        hold_seat(client)
+        if (child_id := os.fork()) == 0:
+            try:
+                hold_seat(client)
+            finally:
+                os._exit(0)
+        os.waitpid(child_id, 0)
+        hold_seat(client)
+        with mock.patch("seatlog._replica._MAX_IDLE_S", 0):
+            hold_seat(client)
+        self.assertEqual([port == ports[0] for port in ports], [True, False, True, False])
+
+    def test_learns_the_members_although_the_first_endpoint_is_dead(self) -> None:
+        dead, refusing, executing = (self.start_replica(script, []) for script in (None, REFUSE, EXECUTE))
+        dead.server_close()
+        members = [
+            {"id": index, "host": "127.0.0.1", "httpPort": server.server_port}
+            for index, server in enumerate((refusing, executing))
+        ]
+        self.answer_members_query = create_script(200, clusterId="c", epoch=3, self=members[0], members=members)
+
+        endpoints = [f"http://127.0.0.1:{server.server_port}" for server in (dead, refusing)]
+        with SeatlogClient(endpoints) as client, mock.patch("seatlog._failover._SUSPICION_S", 0):
+            self.assertTrue(any(hold_seat(client).status == "OK" for _ in range(20)))
 
     def test_moves_from_a_removed_member_to_its_successor_and_names_the_epoch_there(self) -> None:
         min_epochs = []

@@ -82,4 +82,11 @@ public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric
             return this == SERVING || this == OVERLOADED;
         }
     }
+
+    /** Whether no later epoch can have started. A seal precedes the end of its epoch by a second. */
+    public boolean hasLatestEpoch() {
+        return state.isServing()
+                && metrics.getOrDefault(Metric.EXECUTION_LAG_MICROS, 0L) < 1_000_000
+                && metrics.getOrDefault(Metric.EPOCH_ENDING, 0L) == 0;
+    }
 }

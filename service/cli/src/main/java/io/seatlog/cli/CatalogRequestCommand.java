@@ -25,7 +25,7 @@ abstract class CatalogRequestCommand extends RequestCommand {
                     .join()) {
                 case CatalogOutcome.Executed executed -> printResponse(requestId, executed);
                 case CatalogOutcome.Refused refused -> printRefused(requestId, refused.status(), refused.retryDelay());
-                case CatalogOutcome.Unknown _ -> printUnknown(requestId);
+                case CatalogOutcome.Unknown unknown -> printUnknown(requestId, unknown.status());
             };
         }
     }

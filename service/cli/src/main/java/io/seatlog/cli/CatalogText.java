@@ -5,7 +5,6 @@ import com.google.protobuf.Message;
 import io.seatlog.api.CartInfo;
 import io.seatlog.api.CartItem;
 import io.seatlog.api.CatalogResponse;
-import io.seatlog.api.Status;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.Section;
 import io.seatlog.server.catalog.CatalogJson;
@@ -47,12 +46,6 @@ final class CatalogText {
 
     /** Describes all fields but the status and the expiry. */
     static String describeResponse(CatalogResponse response) {
-        if (response.getStatus() == Status.REQUEST_EXPIRED) {
-            return "the request ID is older than the retry window; read the cart or the event to learn its state";
-        }
-        if (response.getStatus() == Status.REQUEST_ID_CONFLICT) {
-            return "this ID has executed with other arguments; for a retry, repeat the first command exactly";
-        }
         var text = new StringJoiner(", ");
         if (response.hasCartState() && !response.hasExpiresAtMs()) {
             text.add("cart " + response.getCartState());

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.api.Seat;
 import io.seatlog.client.SeatClient;
+import io.seatlog.server.http.JsonCodec;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -42,7 +43,11 @@ final class GetCommand extends ClientCommand {
                 .put("state", seat.getState().name());
         String text = "seat " + seat.getSeat() + ": " + seat.getState();
         if (seat.hasOwner()) {
-            json.put("owner", seat.getOwner());
+            if (seat.getOwner() > JsonCodec.MAX_SAFE_INTEGER) {
+                json.put("owner", Long.toString(seat.getOwner()));
+            } else {
+                json.put("owner", seat.getOwner());
+            }
             text += ", owner " + seat.getOwner();
         }
         if (seat.hasExpiresAtMs()) {

@@ -49,12 +49,7 @@ abstract class RequestCommand extends ClientCommand {
     /** Like the methods below, it returns the exit code. */
     int printExecuted(UUID requestId, Status status, String detail, ObjectNode json) {
         output.printResult(status + detail + " (request " + requestId + ")", json);
-        return switch (status) {
-            case OK -> ExitCode.OK;
-            // An earlier attempt may have executed, so neither may read as "nothing changed".
-            case REQUEST_EXPIRED, REQUEST_ID_CONFLICT -> ExitCode.OUTCOME_UNKNOWN;
-            default -> ExitCode.EXECUTED_WITH_FAILURE;
-        };
+        return status == Status.OK ? ExitCode.OK : ExitCode.EXECUTED_WITH_FAILURE;
     }
 
     int printRefused(UUID requestId, Status status, Duration retryDelay) throws IOException {
@@ -68,10 +63,15 @@ abstract class RequestCommand extends ClientCommand {
         return ExitCode.REFUSED;
     }
 
-    int printUnknown(UUID requestId) {
-        output.printResult(
-                "OUTCOME_UNKNOWN: the command may have executed; repeat it with --request-id " + requestId,
-                createResultJson(requestId, Status.OUTCOME_UNKNOWN));
+    int printUnknown(UUID requestId, Status status) {
+        String advice = switch (status) {
+            case REQUEST_EXPIRED ->
+                "the request ID is older than the retry window; read the seats, the cart or the event to learn their state (request %s)";
+            case REQUEST_ID_CONFLICT ->
+                "this ID has executed with other arguments, or another order of the seats. If this is a retry, repeat the first command exactly, or read the seats: a new ID could execute it twice (request %s)";
+            default -> "the command may have executed; repeat it with --request-id %s";
+        };
+        output.printResult(status + ": " + advice.formatted(requestId), createResultJson(requestId, status));
         return ExitCode.OUTCOME_UNKNOWN;
     }
 

@@ -1,7 +1,6 @@
 package io.seatlog.cli;
 
 import io.seatlog.api.Operation;
-import io.seatlog.api.Status;
 import io.seatlog.client.SeatClient;
 import io.seatlog.client.SeatCommand;
 import io.seatlog.client.SeatResult;
@@ -56,18 +55,11 @@ abstract class SubmitCommand extends RequestCommand {
                 yield printExecuted(result.requestId(), executed.status(), describeDetail(executed, isExpired), json);
             }
             case SeatResult.Refused refused -> printRefused(result.requestId(), refused.status(), refused.retryDelay());
-            case SeatResult.Unknown _ -> printUnknown(result.requestId());
+            case SeatResult.Unknown unknown -> printUnknown(result.requestId(), unknown.status());
         };
     }
 
     private static String describeDetail(SeatResult.Executed executed, boolean isExpired) {
-        if (executed.status() == Status.REQUEST_EXPIRED) {
-            return ": the request ID is older than the retry window; read the seats to learn their state";
-        }
-        if (executed.status() == Status.REQUEST_ID_CONFLICT) {
-            return ": this ID has executed with another operation, owner, TTL, or list or order of the seats. If this is a"
-                    + " retry, repeat the first command exactly, or read the seats: a new ID could execute it twice";
-        }
         if (executed.failedSeat().isPresent()) {
             return ": seat " + executed.failedSeat().getAsInt();
         }

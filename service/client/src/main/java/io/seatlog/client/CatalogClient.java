@@ -288,6 +288,9 @@ public final class CatalogClient implements AutoCloseable {
             return new CatalogOutcome.Refused(
                     request, response.getStatus(), Duration.ofMillis(response.getRetryAfterMs()));
         }
+        if (Statuses.isRequestIdUnusable(response.getStatus())) {
+            return new CatalogOutcome.Unknown(request, response.getStatus());
+        }
         return Statuses.isExecuted(response.getStatus())
                 ? new CatalogOutcome.Executed(request, response)
                 : new CatalogOutcome.Unknown(request);

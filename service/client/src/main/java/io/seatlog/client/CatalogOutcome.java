@@ -112,8 +112,12 @@ public sealed interface CatalogOutcome {
      */
     record Refused(CatalogRequest request, Status status, Duration retryDelay) implements CatalogOutcome {}
 
-    /** The command may have executed, and may still execute. */
-    record Unknown(CatalogRequest request) implements CatalogOutcome {}
+    /** The command may have executed, and may still execute. See {@link SeatResult.Unknown} for {@code status}. */
+    record Unknown(CatalogRequest request, Status status) implements CatalogOutcome {
+        public Unknown(CatalogRequest request) {
+            this(request, Status.OUTCOME_UNKNOWN);
+        }
+    }
 
     /** Thrown by {@link #requireSuccess}. The command may still have executed, so check {@link #getOutcome}. */
     @SuppressWarnings("serial")

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class EndpointSlots implements ClientInterceptor {
     /** The addresses that have been members. Any other endpoint can be a proxy or a read replica, and stays. */
     private final Set<String> memberAddresses = new HashSet<>();
 
+    private Set<String> currentAddresses = Set.of();
     private long queriedAtNanos = System.nanoTime() - QUERY_INTERVAL.toNanos();
     private String clusterId = "";
     private long epochNumber;
@@ -114,21 +116,25 @@ final class EndpointSlots implements ClientInterceptor {
                     : members.get(members.size() - 1).getId() + 1;
         }
         memberAddresses.add(formatAddress(source));
-        members.forEach(member -> memberAddresses.add(formatAddress(member)));
+        currentAddresses = members.stream().map(EndpointSlots::formatAddress).collect(Collectors.toSet());
+        memberAddresses.addAll(currentAddresses);
         boolean hasMember = members.stream().anyMatch(this::isListed);
         List<Member> added = members.stream()
                 .filter(member -> !isListed(member) && (member.getId() >= firstNewId || !hasMember))
                 .toList();
-        added.forEach(member -> addEndpoint(new Endpoint(member.getHost(), member.getGrpcPort()), members));
+        added.forEach(member -> addEndpoint(new Endpoint(member.getHost(), member.getGrpcPort())));
         return !added.isEmpty();
     }
 
-    private void addEndpoint(Endpoint added, List<Member> members) {
+    /** Whether the endpoint was a member, and no new one has taken its index. */
+    synchronized boolean isRemoved(int index) {
+        String address = formatAddress(endpoints.get(index));
+        return memberAddresses.contains(address) && !currentAddresses.contains(address);
+    }
+
+    private void addEndpoint(Endpoint added) {
         for (int index = 0; index < endpoints.size(); index++) {
-            String address = formatAddress(endpoints.get(index));
-            if (memberAddresses.contains(address)
-                    && members.stream()
-                            .noneMatch(member -> formatAddress(member).equals(address))) {
+            if (isRemoved(index)) {
                 endpoints.set(index, added);
                 return;
             }

@@ -62,6 +62,8 @@ final class FeedCallSelector {
             var channel = ChannelFactory.createChannel(endpoint, options.credentials(), loopGroup.next(), slots);
             call = new FeedCall(endpointIndex, channel, request, callEvents::release);
             callsByEndpoint.put(endpointIndex, call);
+            // A removed member delivers no byte of the feed, but names the members.
+            queryMembersIfDue(call, Duration.ZERO);
         }
         attemptStartNanos.put(call, System.nanoTime());
     }
@@ -82,7 +84,6 @@ final class FeedCallSelector {
                 .orElse(null);
         if (call != null) {
             callsByEndpoint.remove(call.endpointIndex);
-            queryMembersIfDue(call, EndpointSlots.QUERY_INTERVAL_AFTER_FAILURE);
             closeCalls();
         }
         return call;

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -285,7 +286,11 @@ public final class FeedSubscription implements AutoCloseable {
             retryAtNanos = System.nanoTime()
                     + Backoff.computeDelayNanos(failureCount / endpointCount, 0, ThreadLocalRandom.current());
         }
-        if (!needsFailedCommands && expiredEndpoints.cardinality() == endpointCount) {
+        if (!needsFailedCommands
+                && status.getCode() == Status.Code.OUT_OF_RANGE
+                && IntStream.range(0, endpointCount)
+                        .allMatch(index -> expiredEndpoints.get(index)
+                                || selector.getSlots().isRemoved(index))) {
             expiredEndpoints.clear();
             throw new CursorExpiredException(String.valueOf(status.getDescription()));
         }

@@ -171,6 +171,9 @@ public final class SeatClient implements AutoCloseable {
         if (Statuses.isRefused(answer.status())) {
             return new SeatResult.Refused(requestId, answer.status(), Duration.ofMillis(answer.detail()));
         }
+        if (Statuses.isRequestIdUnusable(answer.status())) {
+            return new SeatResult.Unknown(requestId, answer.status());
+        }
         if (!Statuses.isExecuted(answer.status())) {
             return new SeatResult.Unknown(requestId);
         }

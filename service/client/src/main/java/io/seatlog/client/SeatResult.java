@@ -16,10 +16,7 @@ public sealed interface SeatResult {
      * The command is durable and ordered; {@code status} says whether it changed the seats.
      *
      * <p>A retry with the same request ID returns the same status and changes nothing. To try again after a status such
-     * as {@code SEAT_UNAVAILABLE}, use a new request ID. {@code REQUEST_EXPIRED} means that the ID is older than the retry
-     * window, and says nothing about earlier attempts: read the seats to find out. {@code REQUEST_ID_CONFLICT}
-     * means that the ID has executed with other content, such as the same seats in another order: resend the first command
-     * unchanged, since a new ID could execute it twice.
+     * as {@code SEAT_UNAVAILABLE}, use a new request ID.
      *
      * @param expiresAt after a successful hold or extension, the earliest expiry of the seats. It can be in the past:
      *     see {@link #isExpired}.
@@ -63,6 +60,14 @@ public sealed interface SeatResult {
      *
      * <p>A retry with the same request ID and command, within the retry window, executes it at most once and returns
      * its status. A retry with a new request ID can execute it twice.
+     *
+     * @param status {@code OUTCOME_UNKNOWN}, or a status after which the same retry is futile. {@code REQUEST_EXPIRED}: the ID is older than
+     *     the retry window, so read the seats. {@code REQUEST_ID_CONFLICT}: the ID has executed with other content, such as the
+     *     same seats in another order, so resend the first command unchanged.
      */
-    record Unknown(UUID requestId) implements SeatResult {}
+    record Unknown(UUID requestId, Status status) implements SeatResult {
+        public Unknown(UUID requestId) {
+            this(requestId, Status.OUTCOME_UNKNOWN);
+        }
+    }
 }

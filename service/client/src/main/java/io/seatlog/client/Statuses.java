@@ -19,6 +19,11 @@ public final class Statuses {
         };
     }
 
+    /** Returns true if the request ID is unusable from now on, although an earlier call may have executed with it. */
+    public static boolean isRequestIdUnusable(Status status) {
+        return status == Status.REQUEST_EXPIRED || status == Status.REQUEST_ID_CONFLICT;
+    }
+
     /** Returns true if the attempt never executes. */
     public static boolean isRefused(Status status) {
         return status == Status.OVERLOADED || status == Status.NO_QUORUM;

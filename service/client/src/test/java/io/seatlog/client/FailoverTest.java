@@ -47,6 +47,16 @@ class FailoverTest {
                 .containsExactlyInAnyOrder(createPayload(1), createPayload(3), createPayload(5));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"INVALID", "REQUEST_EXPIRED"})
+    void rejectionOfOneAttemptIsNotFinalWhileAnotherMayHaveExecuted(Status rejection) throws Exception {
+        fixture.first.script = answerWith(Status.OUTCOME_UNKNOWN, 0);
+        fixture.second.script = answerWith(rejection, 0);
+        fixture.connectClient();
+
+        assertThat(fixture.runCommand()).isEqualTo(new Result(Status.OK, 1, 3));
+    }
+
     @Test
     void reportsFutureRequestIdOnlyIfNoOtherAttemptMayExecute() throws Exception {
         Consumer<Request> rejectFutureId = answerWith(Status.INVALID, 1_800_000_000_000L);

@@ -77,6 +77,8 @@ class SeatClientTest {
         connectToFirstReplica(fixture.createOptions().withMaxAttempts(1));
         SeatCommand hold = SeatCommand.hold(42, TTL, 0);
 
+        assertThat(runCommand(hold, Status.REQUEST_EXPIRED, 0))
+                .isEqualTo(new Unknown(requestId, Status.REQUEST_EXPIRED));
         assertThat(runCommand(hold, Status.OK, 5))
                 .isEqualTo(
                         new Executed(requestId, Status.OK, Optional.of(Instant.ofEpochMilli(5)), OptionalInt.empty()));

@@ -150,6 +150,11 @@ final class ReaderClock implements StateClock {
     }
 
     @Override
+    public boolean hasLatestEpoch() {
+        return getStatus().hasLatestEpoch();
+    }
+
+    @Override
     public long getMinReuseMillis() {
         return MIN_REUSE_MILLIS;
     }

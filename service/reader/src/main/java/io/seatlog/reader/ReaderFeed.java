@@ -71,6 +71,11 @@ final class ReaderFeed implements FeedHost, AutoCloseable {
     }
 
     @Override
+    public boolean hasLatestEpoch() {
+        return clock.hasLatestEpoch();
+    }
+
+    @Override
     public long getWatermarkMicros() {
         return feed.getHeadMicros();
     }

@@ -47,6 +47,25 @@ class HttpApiTest extends FrontEndFixture {
     }
 
     @Test
+    void replicaThatMayLackAnEpochRefusesASeatBeyondItsCapacity() throws IOException {
+        log.state = LogStatus.State.REJOINING;
+
+        assertThat(client.sendRequest(formatPost(holdJson.replace("[1, 2]", "[100000]")))
+                        .status())
+                .isEqualTo(503);
+        assertThat(client.sendRequest(formatGet("/v1/seats/100000")).status()).isEqualTo(503);
+        assertThat(client.sendRequest(formatGet("/v1/seats/-1")).status()).isEqualTo(400);
+    }
+
+    @Test
+    void bodyOfValidSizeHidesNoErrorOfTheRouter() throws IOException {
+        assertError(
+                client.sendRequest(formatPost(" ".repeat(20_000)).replace("/v1/commands", "/v1/event")),
+                404,
+                "path is");
+    }
+
+    @Test
     void executesCommandsAndReadsOnOneConnection() throws IOException {
         assertThat(client.sendRequest(formatGet("/v1/seats/0")).body()).isEqualTo("{\"seat\":0,\"state\":\"FREE\"}");
         Response hold = client.sendRequest(formatPost(holdJson.replace(": 42", ": " + Long.MAX_VALUE)));
@@ -54,7 +73,7 @@ class HttpApiTest extends FrontEndFixture {
         assertThat(hold.body())
                 .matches("\\{\"requestId\":\"" + requestId + "\",\"status\":\"OK\",\"expiresAtMs\":\\d{13}}");
         assertThat(client.sendRequest(formatGet("/v1/seats/2")).body())
-                .matches("\\{\"seat\":2,\"state\":\"HELD\",\"owner\":9223372036854775807,\"expiresAtMs\":\\d{13}}");
+                .matches("\\{\"seat\":2,\"state\":\"HELD\",\"owner\":\"9223372036854775807\",\"expiresAtMs\":\\d{13}}");
         Response failure = client.sendRequest(formatPost(holdJson.replace(requestId, createRequestId())));
         assertThat(failure.status()).isEqualTo(200);
         assertThat(failure.body()).endsWith("\"status\":\"SEAT_UNAVAILABLE\",\"failedSeat\":1}");
@@ -100,7 +119,7 @@ class HttpApiTest extends FrontEndFixture {
             [1, 2]              | []                       | seats has 0 elements; expected 1 to 64
             [1, 2]              | 1                        | seats is the number "1"; expected an array
             ': 42'              | ': 0'                    | owner is 0; expected a positive integer
-            ': 42'              | ': "42"'                 | owner is the string "42"; expected a 64-bit integer
+            ': 42'              | ': "4x"'                 | owner is "4x"; expected a 64-bit integer
             ': 42'              | ': 9223372036854775808'  | owner is the number "9223372036854775808"
             '"owner": 42,'      | ''                       | owner is missing
             ', "ttlMs": 600000' | ''                       | ttlMs is 0 or missing

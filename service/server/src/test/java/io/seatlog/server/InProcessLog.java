@@ -90,6 +90,7 @@ public final class InProcessLog implements CommandLog {
         for (Metric metric : Metric.values()) {
             metrics.put(metric, 7L);
         }
+        metrics.put(Metric.EPOCH_ENDING, 0L);
         metrics.put(Metric.EXECUTED_WATERMARK_MICROS, hasWatermark ? getTimeMicros() - EXECUTION_LAG_MICROS : 0);
         metrics.put(Metric.EXECUTION_LAG_MICROS, hasWatermark ? EXECUTION_LAG_MICROS : 0);
         return new LogStatus(state, List.of(1), metrics);

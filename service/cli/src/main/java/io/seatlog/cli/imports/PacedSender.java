@@ -100,7 +100,7 @@ final class PacedSender {
         Task task = answer.task;
         sales.recordAnswer();
         CatalogOutcome outcome = answer.outcome.join();
-        if (outcome instanceof CatalogOutcome.Executed executed && executed.getStatus() != Status.REQUEST_EXPIRED) {
+        if (outcome instanceof CatalogOutcome.Executed executed) {
             pacer.recordAnswer(task.cartCount, true, answer.sentNanos, answer.answeredNanos);
             isFailing = false;
             task.onExecuted.accept(executed.response());
@@ -114,9 +114,10 @@ final class PacedSender {
             throw new ImportStalledException("no command has executed for " + stallTimeout.toSeconds() + " s");
         }
         // Under its first ID, a command that has executed reports its first result.
-        CatalogRequest request = outcome instanceof CatalogOutcome.Unknown
-                ? outcome.request()
-                : task.request.toBuilder().clearRequestId().build();
+        CatalogRequest request =
+                outcome instanceof CatalogOutcome.Unknown unknown && unknown.status() == Status.OUTCOME_UNKNOWN
+                        ? outcome.request()
+                        : task.request.toBuilder().clearRequestId().build();
         unsentTasks.add(new Task(request, task.cartCount, task.onExecuted));
     }
 }

@@ -216,15 +216,15 @@ final class Dispatcher implements ReplicaConnection.Listener {
         if (batch.isCompleted(index)) {
             return;
         }
-        if (Statuses.isExecuted(status)) {
+        if ((status == Status.INVALID || status == Status.REQUEST_EXPIRED) && batch.hasOtherUnresolvedAttempt(index)) {
+            // That holds only for this attempt: the other had another time, and perhaps other tokens and capacity.
+            handleFailure(attempt, index, Status.NO_QUORUM, PendingBatch.LOCAL_RETRY_DELAY_MILLIS, nowNanos);
+        } else if (Statuses.isExecuted(status)) {
             completeCommand(batch, index);
             handler.onExecuted(
                     batch.getTag(index), status, detail, results.getBody(resultIndex), batch.getAttemptCount(index));
         } else if (status != Status.INVALID) {
             handleFailure(attempt, index, status, detail, nowNanos);
-        } else if (detail != 0 && batch.hasOtherUnresolvedAttempt(index)) {
-            // The request ID is in the future, but may be valid when the other attempt is stamped.
-            handleFailure(attempt, index, Status.NO_QUORUM, PendingBatch.LOCAL_RETRY_DELAY_MILLIS, nowNanos);
         } else {
             completeCommand(batch, index);
             handler.onInvalid(batch.getTag(index), error, batch.getAttemptCount(index));

@@ -23,7 +23,6 @@ import tools.jackson.databind.JsonNode;
  * string only if a JavaScript number would round it, and its errors name the field and the value.
  */
 public final class CatalogJson {
-    static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
     static final String SEAT_LETTERS = "FHSB";
 
     /** Other lists are left out while they are empty. */
@@ -168,7 +167,7 @@ public final class CatalogJson {
                 elements.forEach(element -> writeValue(json, element));
                 json.writeEndArray();
             }
-            case Long number when number > MAX_SAFE_INTEGER -> json.writeString(number.toString());
+            case Long number -> JsonCodec.writeLong(json, number);
             case Boolean flag -> json.writeBoolean(flag);
             case Number number -> json.writeNumber(number.longValue());
             case String text -> json.writeString(text);

@@ -38,6 +38,12 @@ public record ReplicaStateClock(
     }
 
     @Override
+    public boolean hasLatestEpoch() {
+        LogStatus status = getStatus.get();
+        return status != null && status.hasLatestEpoch();
+    }
+
+    @Override
     public long readCurrentMillis() {
         return getTimeMicros.getAsLong() / 1000;
     }

@@ -18,6 +18,11 @@ public interface StateClock {
         return CompleteTimes.toCompleteMillis(cursorMicros);
     }
 
+    /** See {@link io.seatlog.command.LogStatus#hasLatestEpoch}. */
+    default boolean hasLatestEpoch() {
+        return true;
+    }
+
     /** Precedes each read, and may block for some milliseconds while the state needs the CPU time to catch up. */
     default void yieldToUpdates() {}
 

@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import io.seatlog.api.SectionInfo;
 import io.seatlog.api.SectionMapInfo;
+import io.seatlog.server.http.JsonCodec;
 import io.seatlog.server.http.Response;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -34,7 +35,7 @@ record ViewJson(byte[] bytes, int byteCount, String entityTag) {
 
     static ViewJson encodeMessage(Message message) {
         if (message instanceof SectionMapInfo map
-                && map.getEventId() <= CatalogJson.MAX_SAFE_INTEGER
+                && map.getEventId() <= JsonCodec.MAX_SAFE_INTEGER
                 && map.getSummary().hasRowLength()) {
             return encodeEvenRows(map);
         }

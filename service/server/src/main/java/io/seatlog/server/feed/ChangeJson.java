@@ -9,6 +9,7 @@ import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ExpiryNotice;
 import io.seatlog.api.Status;
 import io.seatlog.server.catalog.CatalogJson;
+import io.seatlog.server.http.JsonCodec;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.UUID;
@@ -31,7 +32,7 @@ public final class ChangeJson {
             for (int end = seatOffset + batch.getSeatCounts(index); seatOffset < end; seatOffset++) {
                 json.writeNumber(batch.getSeats(seatOffset));
             }
-            json.writeEndArray().writeNumberProperty("owner", batch.getOwners(index));
+            JsonCodec.writeLong(json.writeEndArray().writeName("owner"), batch.getOwners(index));
             writeIfPresent(json, "ttlMs", batch.getTtlsMs(index));
             writeResult(json, batch.getStatuses(index), batch.getDetails(index));
             json.writeEndObject();

@@ -15,6 +15,11 @@ public interface FeedHost {
     /** Whether the process keeps up with the cluster, as far as it knows. */
     boolean isServing();
 
+    /** See {@link io.seatlog.command.LogStatus#hasLatestEpoch}. */
+    default boolean hasLatestEpoch() {
+        return true;
+    }
+
     /** Returns the rank through which its state reflects every command. */
     long getWatermarkMicros();
 

@@ -1,5 +1,6 @@
 package io.seatlog.server.feed;
 
+import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -40,7 +41,13 @@ final class OwnershipService extends SeatHistoryGrpc.SeatHistoryImplBase {
 
     private CompletableFuture<Ownership> findOwnership(GetOwnershipRequest request, @Nullable ResponseStream stream)
             throws InvalidInputException, StatusException {
-        var finder = new OwnershipFinder(request, getSeatCount.getAsInt());
+        int seatCount = getSeatCount.getAsInt();
+        if (request.getEvent() == 0 && request.getSeat() >= seatCount && !queries.host.hasLatestEpoch()) {
+            throw Status.UNAVAILABLE
+                    .withDescription("this replica may not know the current seat_count")
+                    .asException();
+        }
+        var finder = new OwnershipFinder(request, seatCount);
         queries.checkAvailable();
         long nowMillis = queries.host.readClusterMicros() / 1000;
         if (request.getAtMs() > nowMillis + MAX_WAIT_MILLIS) {

@@ -44,6 +44,12 @@ public record ReplicaFeedHost(
     }
 
     @Override
+    public boolean hasLatestEpoch() {
+        LogStatus current = status.get();
+        return current != null && current.hasLatestEpoch();
+    }
+
+    @Override
     public long getWatermarkMicros() {
         return watermarkMicros.getAsLong();
     }

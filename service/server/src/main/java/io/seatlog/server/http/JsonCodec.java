@@ -25,8 +25,10 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Converts between JSON and the API's messages. Unlike protobuf's JSON mapping, it has 64-bit values as numbers. */
+/** Converts between JSON and the API's messages. Unlike protobuf's JSON mapping, it has 64-bit values as numbers below 2^53. */
 public final class JsonCodec {
+    public static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
+
     private static final Pattern REPEATED_FIELD = Pattern.compile("Duplicate property \"(.*?)\"");
     private static final int CONTEXT_BYTES = 24;
     // The default buffer pool is one queue, on which the event loops would contend.
@@ -54,7 +56,7 @@ public final class JsonCodec {
         var command = Command.newBuilder()
                 .setRequestId(getString(root, "requestId"))
                 .setOperation(parseOperation(getString(root, "operation")))
-                .setOwner(convertToLong("owner", getField(root, "owner")));
+                .setOwner(parseOwner(getField(root, "owner")));
         JsonNode seats = getField(root, "seats");
         if (!seats.isArray()) {
             throw createTypeError("seats", seats, "an array");
@@ -176,8 +178,24 @@ public final class JsonCodec {
 
     private static void writeOptional(JsonGenerator json, String name, boolean present, long value) {
         if (present) {
-            json.writeNumberProperty(name, value);
+            writeLong(json.writeName(name), value);
         }
+    }
+
+    /** Writes a string if a JavaScript number would round {@code value}. */
+    public static void writeLong(JsonGenerator json, long value) {
+        if (value > MAX_SAFE_INTEGER) {
+            json.writeString(Long.toString(value));
+        } else {
+            json.writeNumber(value);
+        }
+    }
+
+    /** Accepts what {@link #writeLong} writes. */
+    private static long parseOwner(JsonNode value) throws InvalidInputException {
+        return value.isString()
+                ? InvalidInputException.parseLong("owner", value.stringValue())
+                : convertToLong("owner", value);
     }
 
     public static byte[] formatObject(Consumer<JsonGenerator> writeProperties) {

@@ -68,9 +68,11 @@ public final class Router {
     private final Map<Integer, List<Template>> templatesBySegmentCount;
 
     private final EpochCheck epochCheck;
+    private final int maxBodyBytes;
 
     public Router(List<Route> routes, EpochCheck epochCheck) {
         this.epochCheck = epochCheck;
+        maxBodyBytes = routes.stream().mapToInt(Route::maxBodyBytes).max().orElse(0);
         Set<String> signatures = new HashSet<>();
         for (Route route : routes) {
             if (!signatures.add(route.method() + " " + route.pathTemplate().replaceAll("\\{\\w+}", "{}"))) {
@@ -116,11 +118,12 @@ public final class Router {
         return matchError(head, path, error);
     }
 
-    private static Match matchError(HttpRequest head, String path, Response error) {
-        // Without its query, so that no error about a parameter hides this one.
+    private Match matchError(HttpRequest head, String path, Response error) {
+        // No error about a parameter, or about a body that some route accepts, may hide this one.
         return new Match(
                 head.setUri(path),
-                Route.createPost(path, Access.ANY_TOKEN, _ -> CompletableFuture.completedFuture(error)),
+                Route.createPost(path, Access.ANY_TOKEN, _ -> CompletableFuture.completedFuture(error))
+                        .withMaxBodyBytes(maxBodyBytes),
                 Map.of());
     }
 

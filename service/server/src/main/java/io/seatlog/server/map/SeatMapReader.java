@@ -89,9 +89,14 @@ public final class SeatMapReader implements AutoCloseable {
     }
 
     /** Returns the number of seats that {@code request} asks for. */
-    private int checkRequest(GetSeatMapRequest request) throws InvalidInputException {
+    private int checkRequest(GetSeatMapRequest request) throws InvalidInputException, StatusException {
         int firstSeat = request.getFirstSeat();
         int inventorySize = inventory.getSeatCount();
+        if ((long) firstSeat + Math.max(1, request.getSeatCount()) > inventorySize && !clock.hasLatestEpoch()) {
+            throw Status.UNAVAILABLE
+                    .withDescription("this replica may not know the current seat_count")
+                    .asException();
+        }
         if (firstSeat < 0 || firstSeat >= inventorySize) {
             throw new InvalidInputException("first_seat", firstSeat, "a seat from 0 to " + (inventorySize - 1));
         }
@@ -119,8 +124,9 @@ public final class SeatMapReader implements AutoCloseable {
 
     /** The future fails with the gRPC status UNAVAILABLE or RESOURCE_EXHAUSTED. */
     CompletableFuture<PackedSeatMap> readSeatMap(GetSeatMapRequest request) throws InvalidInputException {
-        int seatCount = checkRequest(request);
+        int seatCount;
         try {
+            seatCount = checkRequest(request);
             var _ = clock.readStateMillis();
         } catch (StatusException exception) {
             return CompletableFuture.failedFuture(exception);

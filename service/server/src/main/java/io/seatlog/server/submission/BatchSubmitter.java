@@ -17,6 +17,11 @@ public interface BatchSubmitter {
 
     boolean refuseIfOverloaded(int commandCount, long requestMillis);
 
+    /** See {@link io.seatlog.command.LogStatus#hasLatestEpoch}. */
+    default boolean hasLatestEpoch() {
+        return true;
+    }
+
     void recordRefusals(long commandCount);
 
     long getCredits();

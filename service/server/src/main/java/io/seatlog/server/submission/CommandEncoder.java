@@ -50,15 +50,11 @@ public final class CommandEncoder {
 
     void addRead(BatchBuilder batch, long requestIdHigh, long requestIdLow, int seat) throws InvalidInputException {
         if (!isSeat(seat)) {
-            throw createSeatError("seat", seat);
+            throw InvalidInputException.createSeatError("seat", seat, inventorySize);
         }
         keys[0] = seat;
         SeatCommands.writePayload(payload, SeatOperation.READ, 0, 0);
         batch.addCommand(requestIdHigh, requestIdLow, keys, 1, payload);
-    }
-
-    private InvalidInputException createSeatError(String field, int seat) {
-        return new InvalidInputException(field, seat, "a seat from 0 to " + (inventorySize - 1));
     }
 
     private boolean isSeat(int seat) {
@@ -87,7 +83,7 @@ public final class CommandEncoder {
         for (int index = 0; index < seatCount; index++) {
             int seat = seats.applyAsInt(index);
             if (!isSeat(seat)) {
-                throw createSeatError("seats[" + index + "]", seat);
+                throw InvalidInputException.createSeatError("seats[" + index + "]", seat, inventorySize);
             }
             // Ascending seats, the usual case, need no search.
             for (int earlier = 0; seat <= highestSeat && earlier < index; earlier++) {

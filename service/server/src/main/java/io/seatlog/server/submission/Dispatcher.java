@@ -73,20 +73,24 @@ public final class Dispatcher implements BatchSubmitter {
     public void submitCommand(Command command, Consumer<Result> onResult, Consumer<InvalidInputException> onError)
             throws InvalidInputException {
         String requestId = command.getRequestId();
-        submitRequest(
-                requestId,
-                (batch, high, low) -> encoder.addCommand(
-                        batch,
-                        high,
-                        low,
-                        command.getOperationValue(),
-                        command::getSeats,
-                        command.getSeatsCount(),
-                        command.getOwner(),
-                        command.getTtlMs()),
-                decoder,
-                () -> onResult.accept(decoder.buildResult(requestId)),
-                onError);
+        try {
+            submitRequest(
+                    requestId,
+                    (batch, high, low) -> encoder.addCommand(
+                            batch,
+                            high,
+                            low,
+                            command.getOperationValue(),
+                            command::getSeats,
+                            command.getSeatsCount(),
+                            command.getOwner(),
+                            command.getTtlMs()),
+                    decoder,
+                    () -> onResult.accept(decoder.buildResult(requestId)),
+                    onError);
+        } catch (InvalidInputException exception) {
+            onResult.accept(refuseIfOutdated(exception, requestId));
+        }
     }
 
     /**
@@ -118,11 +122,29 @@ public final class Dispatcher implements BatchSubmitter {
 
     /** @param onFailure receives OVERLOADED, NO_QUORUM or OUTCOME_UNKNOWN */
     public void readSeat(int seat, Consumer<Seat> onSeat, Consumer<Result> onFailure) throws InvalidInputException {
-        submitRead(
-                (batch, high, low) -> encoder.addRead(batch, high, low, seat),
-                decoder,
-                () -> onSeat.accept(decoder.buildSeat(seat)),
-                onFailure);
+        try {
+            submitRead(
+                    (batch, high, low) -> encoder.addRead(batch, high, low, seat),
+                    decoder,
+                    () -> onSeat.accept(decoder.buildSeat(seat)),
+                    onFailure);
+        } catch (InvalidInputException exception) {
+            onFailure.accept(refuseIfOutdated(exception, ""));
+        }
+    }
+
+    private Result refuseIfOutdated(InvalidInputException error, String requestId) throws InvalidInputException {
+        if (!error.isBeyondCapacity() || hasLatestEpoch()) {
+            throw error;
+        }
+        return ResultDecoder.createOverloadedResult(requestId).toBuilder()
+                .setStatus(Status.NO_QUORUM)
+                .build();
+    }
+
+    @Override
+    public boolean hasLatestEpoch() {
+        return log.getStatus().hasLatestEpoch();
     }
 
     /**

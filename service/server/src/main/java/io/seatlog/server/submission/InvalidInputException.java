@@ -12,6 +12,7 @@ public final class InvalidInputException extends Exception {
 
     private final String field;
     private final String problem;
+    private boolean isBeyondCapacity;
 
     public InvalidInputException(String field, String problem) {
         super(field + " " + problem, null, false, false);
@@ -21,6 +22,18 @@ public final class InvalidInputException extends Exception {
 
     public InvalidInputException(String field, Object value, String expected) {
         this(field, "is " + value + "; expected " + expected);
+    }
+
+    /** Returns the error for a numbered seat outside {@code seatCount}, the capacity that this process knows. */
+    public static InvalidInputException createSeatError(String field, int seat, int seatCount) {
+        var error = new InvalidInputException(field, seat, "a seat from 0 to " + (seatCount - 1));
+        error.isBeyondCapacity = seat >= seatCount;
+        return error;
+    }
+
+    /** Whether a later epoch can have made the request valid, so that an outdated replica must refuse it instead. */
+    public boolean isBeyondCapacity() {
+        return isBeyondCapacity;
     }
 
     /** Returns client-supplied text in quotes, truncated to bound the message length. */

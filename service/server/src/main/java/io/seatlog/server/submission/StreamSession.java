@@ -144,8 +144,12 @@ public final class StreamSession {
                         requestIds.getLong(RequestIds.BYTES * index + Long.BYTES),
                         transport.getCaller());
             } catch (InvalidInputException exception) {
-                addFailure(firstSequence + index, Status.INVALID, 0);
-                codec.addError(exception.getProtoMessage());
+                if (exception.isBeyondCapacity() && !log.hasLatestEpoch()) {
+                    addFailure(firstSequence + index, Status.NO_QUORUM, OutcomeDecoder.OVERLOADED_RETRY_MILLIS);
+                } else {
+                    addFailure(firstSequence + index, Status.INVALID, 0);
+                    codec.addError(exception.getProtoMessage());
+                }
             }
         }
         int validCount = batch.getCommandCount();

@@ -24,6 +24,7 @@ public final class EpochStatus {
             List<String> promotionNotices) {
         Map<Metric, Long> metrics = new EnumMap<>(status.metrics());
         metrics.put(Metric.EPOCH, membership.epoch().number());
+        metrics.put(Metric.EPOCH_ENDING, isHolding ? 1L : 0L);
         metrics.put(Metric.CLUSTER_VERSION, (long) membership.epoch().clusterVersion());
         metrics.merge(Metric.IN_FLIGHT_COMMANDS, held.getCommandCount(), Long::sum);
         if (removingEpoch != null) {
