@@ -1,5 +1,6 @@
 package io.seatlog.command;
 
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** A replicated log as its front end sees it. Thread-safe. */
@@ -18,6 +19,16 @@ public interface CommandLog {
     /** Returns how many more new commands the log admits now. While this is positive, it admits a batch of any size. */
     default long getCredits() {
         return Long.MAX_VALUE;
+    }
+
+    /** Returns the cluster's Unix time, or that of the local clock while it is unknown. */
+    default long readClusterMillis() {
+        Map<Metric, Long> metrics = getStatus().metrics();
+        long watermarkMicros = metrics.getOrDefault(Metric.EXECUTED_WATERMARK_MICROS, 0L);
+        // Both are 0 until the executor has first reported.
+        return watermarkMicros == 0
+                ? System.currentTimeMillis()
+                : (watermarkMicros + metrics.getOrDefault(Metric.EXECUTION_LAG_MICROS, 0L)) / 1000;
     }
 
     /** Returns a cluster version whose commands may be submitted from now on. */

@@ -159,6 +159,11 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
         return isClosed ? new LogStatus(LogStatus.State.STOPPING, List.of(), status.metrics()) : status;
     }
 
+    @Override
+    public long readClusterMillis() {
+        return clock.readVoterMillis();
+    }
+
     private void sendSubmissions() {
         if (isAccessDenied && System.nanoTime() - connectNanos > RECONNECT_INTERVAL.toNanos()) {
             reconnectClients();
@@ -233,8 +238,7 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
             if (message.contains(FUTURE_REQUEST_TEXT)) {
                 long idHigh = getSubmission(tag).decodedCommands.get().getRequestIdHigh((int) tag);
                 var result = new ByteWriter(2 * Long.BYTES);
-                new FutureRequestId(Command.decodeRequestMillis(idHigh), clock.readCurrentMillis())
-                        .encodeResult(result);
+                new FutureRequestId(Command.decodeRequestMillis(idHigh), clock.readVoterMillis()).encodeResult(result);
                 onOutcome(tag, Outcome.REQUEST_ID_IN_FUTURE, result.toByteArray());
                 return;
             }

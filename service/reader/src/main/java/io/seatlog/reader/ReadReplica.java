@@ -167,10 +167,7 @@ public final class ReadReplica implements AutoCloseable {
             throws IOException {
         int coreCount = Runtime.getRuntime().availableProcessors();
         int loopCount = coreCount > MAX_CORES_WITHOUT_SPARE ? Math.min(coreCount - 1, MAX_EVENT_LOOP_COUNT) : coreCount;
-        FrontEnd frontEnd = FrontEnd.start(log, options, routes, loopCount);
-        // Following takes several threads. If reads could starve them, a stale reader would never catch up.
-        frontEnd.lowerEventLoopPriority();
-        return frontEnd;
+        return FrontEnd.start(log, options, routes, loopCount);
     }
 
     private static FrontEndOptions createFrontEndOptions(

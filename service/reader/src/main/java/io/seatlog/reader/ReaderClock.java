@@ -137,6 +137,12 @@ final class ReaderClock implements StateClock {
         return findCompleteMillis(micros);
     }
 
+    /** Unlike {@link #readCurrentMillis}, it ignores a fast wall clock once a voter has sent its time. */
+    long readVoterMillis() {
+        Sample latest = sample;
+        return latest == null ? readWallMillis.getAsLong() : latest.estimateMicros(readNanos.getAsLong()) / 1000;
+    }
+
     @Override
     public long readCurrentMillis() {
         Sample latest = sample;

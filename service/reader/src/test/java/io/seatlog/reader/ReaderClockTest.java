@@ -55,6 +55,14 @@ class ReaderClockTest {
     }
 
     @Test
+    void fastWallClockMovesNoRequestId() {
+        clock.resetClusterTime(100_000_000);
+        wallMillis = 120_000;
+
+        assertThat(clock.readVoterMillis()).isEqualTo(100_000);
+    }
+
+    @Test
     void fastMonotonicClockAccumulatesNoError() {
         for (long second = 1; second <= 100_000; second++) {
             nanos += 1_000_500_000;

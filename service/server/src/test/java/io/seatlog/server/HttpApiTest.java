@@ -13,6 +13,7 @@ import io.seatlog.server.http.Route;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +64,25 @@ class HttpApiTest extends FrontEndFixture {
                 client.sendRequest(formatPost(" ".repeat(20_000)).replace("/v1/commands", "/v1/event")),
                 404,
                 "path is");
+    }
+
+    @Test
+    void requestThatCanHaveTimedOutIsAdmittedAsARetry() throws IOException {
+        String oldId = new UUID((System.currentTimeMillis() - 3_000) << 16 | 0x7000, Long.MIN_VALUE).toString();
+        String newId = new UUID((System.currentTimeMillis() + 5_000) << 16 | 0x7000, Long.MIN_VALUE).toString();
+
+        client.sendRequest(formatPost(holdJson.replace(requestId, oldId)));
+        client.sendRequest(formatPost(holdJson.replace(requestId, newId)));
+
+        assertThat(log.retryCount).hasValue(1);
+    }
+
+    @Test
+    void requestLineHoldsTheLargestFeedFilter() throws IOException {
+        assertError(
+                client.sendRequest(formatGet("/v1/seats/1?event=" + (Long.MAX_VALUE + "%2C").repeat(256))),
+                400,
+                "parameter is");
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.seatlog.command.Results;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ public final class InProcessLog implements CommandLog {
     static final long EXECUTION_LAG_MICROS = 200_000;
 
     volatile LogStatus.State state = LogStatus.State.SERVING;
+    final AtomicInteger retryCount = new AtomicInteger();
     volatile Outcome forcedOutcome;
     volatile long clockOffsetMicros;
     volatile long checkedRequestMillis;
@@ -33,6 +35,12 @@ public final class InProcessLog implements CommandLog {
     private final CommandApplier applier = new CommandApplier(new Inventory(SEAT_COUNT, 100_000), 60_000_000);
     private List<Runnable> deferredReports;
     private long submittedCount;
+
+    @Override
+    public void submitRetries(Batch commands, Consumer<Results> listener) {
+        retryCount.addAndGet(commands.commandCount());
+        submit(commands, listener);
+    }
 
     @Override
     public synchronized void submit(Batch commands, Consumer<Results> listener) {

@@ -2,6 +2,7 @@ package io.seatlog.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
@@ -21,6 +22,9 @@ final class RequestDecoder extends HttpRequestDecoder {
     /** Netty limits only the bytes of a request's headers, although a header of four bytes takes several heap objects. */
     private static final int MAX_HEADER_COUNT = 128;
 
+    /** A feed filter has up to 256 IDs of 19 digits, with encoded commas. */
+    private static final int MAX_REQUEST_LINE_BYTES = 8000;
+
     private final Predicate<ByteBuf> takeShortcut;
     private int headerCount;
     private boolean isBetweenRequests = true;
@@ -28,6 +32,7 @@ final class RequestDecoder extends HttpRequestDecoder {
 
     /** @param takeShortcut runs once the earlier requests are dispatched, and returns whether it has consumed a request */
     RequestDecoder(Predicate<ByteBuf> takeShortcut) {
+        super(new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES));
         this.takeShortcut = takeShortcut;
     }
 

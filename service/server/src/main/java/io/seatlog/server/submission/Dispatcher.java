@@ -8,14 +8,12 @@ import io.seatlog.api.Status;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.CommandLog;
-import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
 import io.seatlog.server.connection.ReadTurn;
 import io.seatlog.server.metrics.LatencyHistogram;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -38,6 +36,9 @@ public final class Dispatcher implements BatchSubmitter {
 
     private record Delivery(Results results, Consumer<Results> onResults, long startNanos) {}
 
+    /** No attempt ends as OUTCOME_UNKNOWN sooner. */
+    private static final long REQUEST_DEADLINE_MILLIS = 2_500;
+
     private static final int MAX_DELIVERIES_PER_TASK = 64;
 
     /** Shared by the streams of this loop. */
@@ -56,6 +57,7 @@ public final class Dispatcher implements BatchSubmitter {
     private final AtomicBoolean isDeliveryScheduled = new AtomicBoolean();
     private List<ObjIntConsumer<Results>> callbacks = new ArrayList<>();
     private long clusterTimeMillis;
+    private boolean hasRetries;
 
     public Dispatcher(CommandLog log, EventExecutor eventLoop, IntSupplier getSeatCount, LatencyHistogram latencies) {
         this.log = log;
@@ -108,6 +110,7 @@ public final class Dispatcher implements BatchSubmitter {
             throws InvalidInputException {
         UUID requestId = RequestIds.parseRequestId(requestIdText);
         RequestIds.checkVersion(requestId.getMostSignificantBits(), requestId.getLeastSignificantBits());
+        selectBatch(isOlderThanDeadline(requestId));
         requestEncoder.addCommand(requests, requestId.getMostSignificantBits(), requestId.getLeastSignificantBits());
         addCallback((results, entry) -> {
             InvalidInputException error =
@@ -156,8 +159,11 @@ public final class Dispatcher implements BatchSubmitter {
     public void submitRead(
             RequestEncoder requestEncoder, OutcomeDecoder resultDecoder, Runnable onDecoded, Consumer<Result> onFailure)
             throws InvalidInputException {
+        selectBatch(false);
         if (clusterTimeMillis == 0 || callbacks.isEmpty()) { // Once per batch.
-            clusterTimeMillis = readClusterTimeMillis();
+            // The local clock may be wrong by more than the retry window, which would expire the request ID of every
+            // read.
+            clusterTimeMillis = log.readClusterMillis();
         }
         UUID requestId = RequestIds.createRequestId(clusterTimeMillis, random);
         requestEncoder.addCommand(requests, requestId.getMostSignificantBits(), requestId.getLeastSignificantBits());
@@ -178,15 +184,18 @@ public final class Dispatcher implements BatchSubmitter {
         });
     }
 
-    /** The local clock may be wrong by more than the retry window, which would expire the request ID of every read. */
-    private long readClusterTimeMillis() {
-        Map<Metric, Long> metrics = log.getStatus().metrics();
-        Long watermarkMicros = metrics.get(Metric.EXECUTED_WATERMARK_MICROS);
-        Long lagMicros = metrics.get(Metric.EXECUTION_LAG_MICROS);
-        // Both are 0 until the executor has first reported.
-        return watermarkMicros == null || watermarkMicros == 0 || lagMicros == null
-                ? System.currentTimeMillis()
-                : (watermarkMicros + lagMicros) / 1000;
+    /** A single request cannot say that an earlier attempt's outcome is unknown, so its age must. The local clock is only cheaper. */
+    private boolean isOlderThanDeadline(UUID requestId) {
+        long deadlineMillis = io.seatlog.command.Command.decodeRequestMillis(requestId.getMostSignificantBits())
+                + REQUEST_DEADLINE_MILLIS;
+        return deadlineMillis < System.currentTimeMillis() && deadlineMillis < log.readClusterMillis();
+    }
+
+    private void selectBatch(boolean isRetry) {
+        if (isRetry != hasRetries) {
+            flushRequests();
+            hasRetries = isRetry;
+        }
     }
 
     private void addCallback(ObjIntConsumer<Results> callback) {
@@ -205,14 +214,11 @@ public final class Dispatcher implements BatchSubmitter {
         List<ObjIntConsumer<Results>> batchCallbacks = callbacks;
         callbacks = new ArrayList<>();
         clusterTimeMillis = 0;
-        submitBatch(
-                requests.build(),
-                /* isRetry= */ false,
-                results -> {
-                    for (int entry = 0; entry < results.getCount(); entry++) {
-                        batchCallbacks.get(results.getCommandIndex(entry)).accept(results, entry);
-                    }
-                });
+        submitBatch(requests.build(), hasRetries, results -> {
+            for (int entry = 0; entry < results.getCount(); entry++) {
+                batchCallbacks.get(results.getCommandIndex(entry)).accept(results, entry);
+            }
+        });
     }
 
     /** Returns true, and records the refusals, if the {@link ReadTurn} admits no further request. */

@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.CommandLog;
+import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
@@ -42,6 +43,7 @@ public final class Warmup {
     /** Left for the real replica, which stops on a full disk. A round writes a small fraction of this. */
     private static final long MIN_FREE_DISK_BYTES = 1L << 30;
 
+    private static final int STEPS_PER_CHECK = 20;
     private static final int MAX_ATTEMPT_COUNT = 3;
     private static final Duration SEND_INTERVAL = Duration.ofMillis(1);
 
@@ -63,6 +65,9 @@ public final class Warmup {
     /** Twice the lag of a replica that has caught up, at round trips of 250 ms. */
     private static final long CAUGHT_UP_LAG_MICROS = 500_000;
 
+    /** Beyond this lag, real commands get the cores. */
+    private static final long MAX_SHARED_LAG_MICROS = 750_000;
+
     private final ReadinessGate gate;
     private final ServerLauncher launcher;
     private final ClusterConfig realConfig;
@@ -76,6 +81,8 @@ public final class Warmup {
     private Runnable onFinished = () -> {};
     private volatile boolean isStopped;
     private boolean hasRealLoad;
+    private boolean hasDelayedClients;
+    private long checkedCommandCount = Long.MAX_VALUE;
     private boolean hasResources = true;
     private long readinessDeadline;
 
@@ -183,7 +190,21 @@ public final class Warmup {
 
     /** The load of the peers does not compile the client interfaces, so only a replica that serves can rely on real load. */
     private boolean isCancelled() {
-        return isStopped || (hasRealLoad && (gate.isOpen() || isReadinessDue()));
+        return isStopped || isDelayingClients() || (hasRealLoad && (gate.isOpen() || isReadinessDue()));
+    }
+
+    /** Real load that gets too little CPU time executes few commands, but its commands wait. Once true, it stays so. */
+    private boolean isDelayingClients() {
+        if (!hasDelayedClients && gate.isOpen()) {
+            long commandCount = getMetric(Metric.EXECUTED_COMMANDS_TOTAL) + getMetric(Metric.REFUSED_COMMANDS_TOTAL);
+            boolean hasClients = getMetric(Metric.IN_FLIGHT_COMMANDS) > 0 || commandCount > checkedCommandCount;
+            checkedCommandCount = commandCount;
+            hasDelayedClients = hasClients
+                    && (gate.getLogStatus().state() == LogStatus.State.OVERLOADED
+                            || getMetric(Metric.EXECUTION_LAG_MICROS) > MAX_SHARED_LAG_MICROS);
+            hasRealLoad |= hasDelayedClients;
+        }
+        return hasDelayedClients;
     }
 
     /** Returns false from the first time that the disk or the heap has too little space. */
@@ -225,12 +246,17 @@ public final class Warmup {
     /** @param step receives the time since the start of the round */
     private void runRound(Consumer<Duration> step) {
         long executedBefore = getMetric(Metric.EXECUTED_COMMANDS_TOTAL);
+        int stepCount = 0;
         for (var stopwatch = Stopwatch.createStarted();
                 !isStopped && stopwatch.elapsed().compareTo(ROUND_DURATION) < 0; ) {
+            if (++stepCount % STEPS_PER_CHECK == 0 && isDelayingClients()) {
+                break;
+            }
             step.accept(stopwatch.elapsed());
             LockSupport.parkNanos(SEND_INTERVAL.toNanos());
         }
-        hasRealLoad = getMetric(Metric.EXECUTED_COMMANDS_TOTAL) - executedBefore >= LOADED_COMMAND_COUNT;
+        hasRealLoad =
+                hasDelayedClients || getMetric(Metric.EXECUTED_COMMANDS_TOTAL) - executedBefore >= LOADED_COMMAND_COUNT;
     }
 
     private long getMetric(Metric metric) {

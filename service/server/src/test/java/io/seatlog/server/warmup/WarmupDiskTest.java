@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,8 @@ class WarmupDiskTest {
     Path dataDirectory;
 
     private final AtomicInteger startedCount = new AtomicInteger();
+    private Supplier<LogStatus.State> state = () -> LogStatus.State.SERVING;
+    private long warmupMillis = 1;
     private LongSupplier spareHeapBytes = () -> Long.MAX_VALUE;
 
     @Test
@@ -74,6 +77,16 @@ class WarmupDiskTest {
     }
 
     @Test
+    void endsWhenTheRealReplicaIsOverloadedAlthoughItExecutesLittle() {
+        state = () -> startedCount.get() == 0 ? LogStatus.State.SERVING : LogStatus.State.OVERLOADED;
+        warmupMillis = 60_000;
+
+        runWarmup(() -> Long.MAX_VALUE);
+
+        assertThat(startedCount).as("the replicas of only the first cluster").hasValue(3);
+    }
+
+    @Test
     void deletesOnlyItsOwnDirectory() throws IOException {
         Path userFile = Files.createDirectory(dataDirectory.resolve("warmup")).resolve("notes.txt");
         Files.writeString(userFile, "content");
@@ -92,7 +105,12 @@ class WarmupDiskTest {
             startedCount.incrementAndGet();
             return SeatServer.startNewServer(config, name, directory);
         };
-        var warmup = new Warmup(new IdleLog(), CONFIG, dataDirectory, launcher, freeDiskBytes);
+        var warmup = new Warmup(
+                new IdleLog(),
+                CONFIG.withSetting(Setting.WARMUP_MS, warmupMillis),
+                dataDirectory,
+                launcher,
+                freeDiskBytes);
         var completion = new CompletableFuture<Boolean>();
         warmup.start(() -> completion.complete(true));
         try {
@@ -111,7 +129,9 @@ class WarmupDiskTest {
         @Override
         public LogStatus getStatus() {
             return new LogStatus(
-                    LogStatus.State.SERVING, List.of(), Map.of(Metric.SPARE_HEAP_BYTES, spareHeapBytes.getAsLong()));
+                    state.get(),
+                    List.of(),
+                    Map.of(Metric.SPARE_HEAP_BYTES, spareHeapBytes.getAsLong(), Metric.IN_FLIGHT_COMMANDS, 1L));
         }
     }
 }

@@ -1,0 +1,12 @@
+# Late answers just after a start
+
+Traced by a tester (a model) on 0.5.0, where answers took up to 11 s on 8 cores.
+
+- **The warm-up ran beside real load.** It recognized load by executed commands, and a starved replica executes few. It now also ends within 20 ms once a replica with clients is overloaded or lags by 750 ms.
+  A low priority for its threads was no option: pools that they start first are shared with the real replica, and the compiler and the collector would still compete.
+- **A reader's event loops had the nice value 10,** so beside other busy threads they waited 7 to 12 s for a core. They now have the normal priority, and `ReadThrottle` alone protects the follower.
+  By [the earlier runs](reader-age.md), that costs a saturated reader a quarter to a third of its reads per second.
+- **An HTTP retry after a 504 was refused for 5 s,** since only a stream can say that a command may have executed. A single request whose ID is older than the request deadline now counts as such a retry.
+  It then waits in the queue of retries, which the executor answers from stored results. In a lasting overload, a caller that repeats a refused ID for 2.5 s gets that priority too.
+
+Tests: `WarmupDiskTest`, `HttpApiTest`. The priority has only its check on processes.
