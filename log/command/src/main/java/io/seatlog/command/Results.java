@@ -57,6 +57,10 @@ public final class Results {
         return end - start;
     }
 
+    public int countResultBytes() {
+        return resultOffsets[end] - resultOffsets[start];
+    }
+
     /** Returns the index in the batch of the command that {@code entry} describes. */
     public int getCommandIndex(int entry) {
         return commandIndexes[start + entry] + indexShift;

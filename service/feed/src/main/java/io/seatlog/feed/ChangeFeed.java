@@ -4,14 +4,15 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.Batch;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Results;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,16 @@ import org.jspecify.annotations.Nullable;
  * successful ones on disk, and fills its gaps from peers. Thread-safe.
  *
  * <p>A replica has each command that it executed either in its log or in its feed: it gives up the log only once the feed
- * is {@linkplain #getDurableMicros durable}, here or on f+1 peers.
+ * is {@linkplain #getDurableMicros durable}, here or on f+1 peers. Until then the changes also stay in memory, and execution
+ * waits when they fill it.
  */
 public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     /** The indexes of the segment that is written and of one that is copied. */
     private static final long INDEX_BYTES = 12 << 20;
+
+    private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(2);
+    /** An idle feed trails by a few seconds. */
+    private static final long MAX_WRITE_LAG_MICROS = 10_000_000;
 
     /** @param hasFailedCommands whether {@code block} also has the failed commands of its range */
     public record Changes(ChangeBlock block, boolean hasFailedCommands) {}
@@ -32,17 +38,24 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     private final RecentChanges recent;
     private final SequencerThread sequencer;
     private final CompleteTimes completeTimes;
+    private final LogDiskMonitor logDisk;
     private final FeedWriter writer;
     private final FeedReplicator replicator;
     private final AtomicBoolean isStarted = new AtomicBoolean();
-    private final AtomicLong durableMicros = new AtomicLong();
     private volatile Runnable headListener = () -> {};
     private volatile boolean hasFailedCommands = true;
     private volatile boolean isBacklogFull;
     private volatile boolean isSequencerFull;
+    private volatile boolean isFullForRetries;
+    private volatile boolean isStopping;
+    private volatile boolean hasCaughtUp;
     private volatile long firstHeadMicros;
     private volatile long executedMicros;
     private volatile long borrowedBytes;
+    /** Only for the sequencer's thread. */
+    private boolean discardsBlocks;
+    /** Only for the executor's thread. */
+    private boolean hasRestoredState;
 
     /** Touches no file before {@link #startFeed} or the first event, which show that the replica owns the directory. */
     public ChangeFeed(FeedOptions options) {
@@ -50,9 +63,10 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         recent = new RecentChanges(options.memoryBytes());
         var changeSequencer = new ChangeSequencer(options.schemas().get(), this::addSequencedBlock);
         completeTimes = changeSequencer.getCompleteTimes();
-        sequencer = new SequencerThread(changeSequencer, this::checkBacklog);
-        writer = new FeedWriter(options, recent);
-        replicator = new FeedReplicator(recent, writer);
+        sequencer = new SequencerThread(changeSequencer, this::waitForCapacity);
+        logDisk = new LogDiskMonitor(options);
+        writer = new FeedWriter(options, recent, logDisk);
+        replicator = new FeedReplicator(recent, writer, () -> logDisk.updateLevel(isLogStalled()));
     }
 
     /** Idempotent. */
@@ -60,11 +74,12 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         if (!isStarted.get() && isStarted.compareAndSet(false, true)) {
             sequencer.startThread();
             writer.startThread();
+            replicator.startThreads();
         }
     }
 
     /**
-     * Sets or replaces the replicas from which gaps are filled.
+     * Sets or replaces the voters from which gaps are filled.
      *
      * @param copyCount f+1: a range that this many peers have durably need not wait for this replica's disk
      */
@@ -105,6 +120,11 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     public void onSnapshotRestored(long watermarkMicros, long horizonMicros) {
         startFeed();
         executedMicros = watermarkMicros;
+        if (!hasRestoredState) {
+            // Only a backup or a release without a feed omits the state.
+            replicator.setOriginMicros(horizonMicros);
+        }
+        hasRestoredState = false;
         replicator.raiseNeededRank(watermarkMicros);
         sequencer.onSnapshotRestored(watermarkMicros, horizonMicros);
     }
@@ -118,13 +138,14 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     @Override
     public void restoreState(long watermarkMicros, byte[] state) {
         startFeed();
+        hasRestoredState = true;
         sequencer.restoreState(watermarkMicros, state);
     }
 
     /** For a peer's snapshot, it copies the changes that fewer than f+1 peers have. */
     @Override
     public boolean requestDurability(long watermarkMicros) {
-        if (getDurableMicros() >= watermarkMicros) {
+        if (canGiveUpLog(watermarkMicros)) {
             return true;
         }
         startFeed();
@@ -136,14 +157,30 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         return false;
     }
 
+    private boolean canGiveUpLog(long watermarkMicros) {
+        long durableMicros = getDurableMicros();
+        if (durableMicros >= watermarkMicros || durableMicros < executedMicros) {
+            return durableMicros >= watermarkMicros;
+        }
+        // Waiting for ranks that nobody offers would never end while one peer is down.
+        RangeSet<Long> ranges = findDurableRanges();
+        ranges.addAll(replicator.getReports().findAbandonedRanges());
+        return ranges.encloses(Range.openClosed(durableMicros, watermarkMicros));
+    }
+
     /** Adds successful changes that another feed has sequenced, in a process that executes nothing. Use one thread. */
     public void addBlock(ChangeBlock block) {
         hasFailedCommands = false;
+        // Its source has them.
+        recent.raiseDurableRank(block.throughMicros());
         recent.setOtherBytes(borrowedBytes);
         addSequencedBlock(block);
     }
 
     private void addSequencedBlock(ChangeBlock block) {
+        if (discardsBlocks) {
+            return;
+        }
         if (firstHeadMicros == 0) {
             firstHeadMicros = block.throughMicros();
         }
@@ -167,28 +204,60 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
 
     /** Returns the rank through which the replica needs its log no longer. */
     public long getDurableMicros() {
-        RangeSet<Long> safeRanges = TreeRangeSet.create(replicator.getReplicatedRanges());
-        FeedStore store = writer.getStore();
-        if (store != null) {
-            safeRanges.addAll(store.getSegmentMap().getCoverage());
-            safeRanges.add(Range.atMost(store.getFloorMicros()));
-        }
-        long knownMicros = Math.max(durableMicros.get(), recent.getStartMicros());
-        Range<Long> next = safeRanges.rangeContaining(knownMicros + 1);
-        return durableMicros.accumulateAndGet(next == null ? knownMicros : next.upperEndpoint(), Math::max);
+        long knownMicros = recent.getDurableMicros();
+        Range<Long> next = findDurableRanges().rangeContaining(knownMicros + 1);
+        recent.raiseDurableRank(next == null ? knownMicros : next.upperEndpoint());
+        return recent.getDurableMicros();
     }
 
-    private void checkBacklog(long pendingBytes) {
-        recent.setOtherBytes(pendingBytes + borrowedBytes);
-        // A snapshot copies them, and at the end of a stall they all join the backlog.
-        isSequencerFull = pendingBytes > recent.getCapacityBytes() / 4;
-        long floorMicros = recent.getFloorMicros();
-        long limitBytes = recent.getCapacityBytes() / 2;
-        long knownMicros = durableMicros.get();
-        if (knownMicros < floorMicros || recent.countBytesAfter(knownMicros) > limitBytes) {
-            knownMicros = getDurableMicros();
+    private RangeSet<Long> findDurableRanges() {
+        RangeSet<Long> ranges = TreeRangeSet.create(replicator.getReplicatedRanges());
+        FeedStore store = writer.getStore();
+        if (store != null) {
+            ranges.addAll(store.getSegmentMap().getCoverage());
+            ranges.add(Range.atMost(store.getBounds().floorMicros()));
         }
-        isBacklogFull = knownMicros < floorMicros || recent.countBytesAfter(knownMicros) > limitBytes;
+        return ranges;
+    }
+
+    /** Only execution frees the {@code pendingBytes} above the watermark, so it must not wait for those. */
+    private void waitForCapacity(long pendingBytes) {
+        recent.setOtherBytes(pendingBytes + borrowedBytes);
+        long capacityBytes = recent.getCapacityBytes();
+        long maxBacklogBytes = capacityBytes - Math.min(pendingBytes, capacityBytes / 4);
+        while (checkBacklog(pendingBytes) > maxBacklogBytes && !discardsBlocks) {
+            discardsBlocks = isStopping;
+            Uninterruptibles.sleepUninterruptibly(BACKLOG_POLL_INTERVAL);
+        }
+    }
+
+    /** Updates the refusals, and returns the size of the changes that are not durable. */
+    private long checkBacklog(long pendingBytes) {
+        long capacityBytes = recent.getCapacityBytes();
+        long backlogBytes = recent.countBacklogBytes();
+        if (backlogBytes > capacityBytes / 4) {
+            writer.requestWrite(recent.getHeadMicros());
+            replicator.requestRound();
+            backlogBytes = recent.countBytesAfter(getDurableMicros());
+        }
+        // A snapshot copies them, and at the end of a stall they all join the backlog.
+        isSequencerFull = pendingBytes > capacityBytes / 4;
+        isBacklogFull = backlogBytes > capacityBytes / 2;
+        isFullForRetries = backlogBytes + pendingBytes > capacityBytes / 4 * 3;
+        return backlogBytes;
+    }
+
+    /** Lets the executor continue, so that the replica can stop. What does not fit stays in the log for the next start. */
+    public void prepareStop() {
+        isStopping = true;
+    }
+
+    private boolean isLogStalled() {
+        long dueMicros = recent.getHeadMicros() - MAX_WRITE_LAG_MICROS;
+        // A reader has no log.
+        return hasFailedCommands
+                && (writer.getFailure() != null || Math.max(getDurableMicros(), firstHeadMicros) < dueMicros)
+                && !replicator.hasWritingPeers(dueMicros);
     }
 
     /** Whether the commands above a stalled watermark fill their memory, so that the replica must refuse new ones. */
@@ -197,11 +266,20 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     }
 
     /**
-     * Whether the replica must refuse new commands, because it or a peer is about to evict changes that are neither on its
-     * own disk nor on those of f+1 others.
+     * Whether the replica must refuse new commands, because changes that are neither on its own disk nor on those of f+1 others
+     * are about to fill its memory or the disk of its log, or those of a peer.
      */
     public boolean isRefusing() {
-        return isBacklogFull || replicator.getReports().hasRefusingPeer();
+        return isRefusingItself() || replicator.getReports().hasRefusingPeer();
+    }
+
+    private boolean isRefusingItself() {
+        return isBacklogFull || logDisk.getLevel().hasReached(DiskSpace.Level.IN_RESERVE);
+    }
+
+    /** Whether even commands that may have executed must be refused, since those that have not would stop the execution. */
+    public boolean isRefusingRetries() {
+        return isFullForRetries || logDisk.getLevel().hasReached(DiskSpace.Level.CRITICAL);
     }
 
     /**
@@ -250,12 +328,13 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
 
     MissingChangesException explainMissingRank(long rankMicros) throws MissingChangesException {
         FeedStore store = getStore();
-        if (rankMicros <= store.getFloorMicros()) {
+        HistoryBounds bounds = store.getBounds();
+        if (rankMicros <= bounds.startMicros()) {
             return new MissingChangesException(
-                    false, "this replica retains the changes after " + formatTime(store.getFloorMicros()));
+                    false, "this replica retains the changes after " + formatTime(bounds.startMicros()));
         }
-        Range<Long> gap = replicator.findGaps(store).rangeContaining(rankMicros);
-        if (gap == null || replicator.getReports().findObtainableRanges().contains(rankMicros)) {
+        Range<Long> gap = bounds.lostRanges().rangeContaining(rankMicros);
+        if (gap == null) {
             return new MissingChangesException(
                     true,
                     "this replica lacks the changes at " + formatTime(rankMicros) + " until a peer provides them");
@@ -272,12 +351,15 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
 
     /** Returns the cursor before the oldest retained change. Fails while a peer may have older ones. */
     public long findOldestCursorMicros() throws MissingChangesException {
-        long floorMicros = getStore().getFloorMicros();
+        HistoryBounds bounds = getStore().getBounds();
+        long startMicros = bounds.startMicros();
         // Until its first event, a replica may yet restore a snapshot.
-        if (recent.getHeadMicros() == 0 || replicator.findGaps(getStore()).contains(floorMicros + 1)) {
+        if (recent.getHeadMicros() == 0
+                || (replicator.findGaps(getStore()).contains(startMicros + 1)
+                        && !bounds.lostRanges().contains(startMicros + 1))) {
             throw new MissingChangesException(true, "this replica has yet to copy the oldest changes from its peers");
         }
-        return floorMicros;
+        return startMicros;
     }
 
     /** Returns the oldest cursor after which this replica also has the failed commands. */
@@ -300,15 +382,24 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         writer.requestWrite(neededMicros);
         // The coverage must include what this has counted.
         long knownMicros = getDurableMicros();
+        boolean hasEvent = recent.getHeadMicros() > 0;
         // A block moves from memory to disk, so this order cannot miss it.
         long floorMicros = recent.getFloorMicros();
         FeedStore store = writer.getStore();
-        // A directory that has not been read may have any range, so a peer must not conclude that this replica lacks
-        // it.
-        return store == null
-                ? new FeedPeer.Report(
-                        ImmutableRangeSet.of(), 0, writer.getFailure() == null ? 0 : knownMicros, isBacklogFull)
-                : new FeedPeer.Report(store.getSegmentMap().getCoverage(), floorMicros, knownMicros, isBacklogFull);
+        boolean isWriteFailing = writer.getFailure() != null;
+        if (store == null) {
+            // Its directory may have any range, so a peer must not conclude that this replica has counted other copies.
+            return new FeedPeer.Report(ImmutableRangeSet.of(), 0, 0, isRefusingItself(), 0, true, isWriteFailing);
+        }
+        return new FeedPeer.Report(
+                store.getSegmentMap().getCoverage(),
+                floorMicros,
+                knownMicros,
+                isRefusingItself(),
+                Math.max(store.getBounds().startMicros(), replicator.getOriginMicros()),
+                !hasEvent
+                        || (store.hasReadErrors() && !replicator.findGaps(store).isEmpty()),
+                isWriteFailing);
     }
 
     /** Returns why the feed cannot be written, or null. */
@@ -319,38 +410,46 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     /**
      * @param retainedMicros how far the oldest cursor without a later gap lies behind the head
      * @param undurableMicros how far {@link #getDurableMicros} lies behind the head
+     * @param gapCount at least 1 until the disk has all that the peers had at the start of this process
      */
     public record Statistics(
             long diskBytes, long maxDiskBytes, long retainedMicros, long undurableMicros, int gapCount) {}
 
     /**
-     * Returns the rank through which this disk has every successful change that is retained and that a peer offers. Returns 0
-     * while it copies such a gap, or while too few peers answer to rule one out. Does not block.
+     * Returns the rank through which this disk has every successful change that is retained and not known to be lost, or 0
+     * while it has another gap. Does not block.
      */
     public long getCompleteThroughMicros() {
         FeedStore store = writer.getStore();
         if (store == null) {
             return 0;
         }
+        HistoryBounds bounds = store.getBounds();
         RangeSet<Long> coverage = store.getSegmentMap().getCoverage();
         long throughMicros = coverage.isEmpty() ? 0 : coverage.span().upperEndpoint();
-        RangeSet<Long> gaps = replicator.findGaps(store);
         // A range that is still in memory can precede a copied one.
         Range<Long> unwritten = coverage.complement()
-                .subRangeSet(Range.greaterThan(recent.getFloorMicros()))
+                .subRangeSet(Range.greaterThan(Math.max(recent.getFloorMicros(), bounds.startMicros())))
                 .span();
-        RangeSet<Long> offeredRanges = replicator.getReports().findOfferedRanges();
-        return gaps.isEmpty()
-                        || (replicator.hasEnoughReports()
-                                && gaps.asRanges().stream().noneMatch(offeredRanges::intersects))
+        return bounds.lostRanges().enclosesAll(replicator.findGaps(store))
                 ? Math.min(throughMicros, unwritten.lowerEndpoint())
                 : 0;
+    }
+
+    /** An empty disk has no gap until the replica learns what it lacks. */
+    private boolean checkCaughtUp() {
+        if (!hasCaughtUp
+                && recent.getHeadMicros() > 0
+                && getCompleteThroughMicros() >= Math.max(1, replicator.getFirstDurableMicros())) {
+            hasCaughtUp = true;
+        }
+        return hasCaughtUp;
     }
 
     /** Whether a peer's snapshot waits for changes that neither this feed nor enough peers are known to have. */
     public boolean isDelayingSnapshot() {
         long neededMicros = replicator.getNeededMicros();
-        return neededMicros > executedMicros && neededMicros > getDurableMicros();
+        return neededMicros > executedMicros && !canGiveUpLog(neededMicros);
     }
 
     public Statistics collectStatistics() {
@@ -359,7 +458,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         RangeSet<Long> gaps = store == null ? ImmutableRangeSet.of() : replicator.findGaps(store);
         long oldestMicros = store == null
                 ? recent.getFloorMicros()
-                : gaps.isEmpty() ? store.getFloorMicros() : gaps.span().upperEndpoint();
+                : gaps.isEmpty() ? store.getBounds().startMicros() : gaps.span().upperEndpoint();
         // The history of a new cluster starts at rank 0, which is no time.
         long firstMicros = firstHeadMicros;
         return new Statistics(
@@ -367,12 +466,13 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
                 options.maxDiskBytes(),
                 Math.max(0, headMicros - (oldestMicros > 0 ? oldestMicros : firstMicros)),
                 Math.max(0, headMicros - Math.max(getDurableMicros(), firstMicros)),
-                gaps.asRanges().size());
+                Math.max(gaps.asRanges().size(), checkCaughtUp() ? 0 : 1));
     }
 
     /** Writes what the replica has executed. Close the replica first. */
     @Override
     public void close() {
+        prepareStop();
         if (isStarted.getAndSet(true)) {
             sequencer.stopThread();
             writer.stopThread();

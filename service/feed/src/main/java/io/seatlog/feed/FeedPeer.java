@@ -11,10 +11,18 @@ public interface FeedPeer {
      * @param durableRanges what its segments have
      * @param recentFloorMicros it has or may yet provide every later change
      * @param durableMicros see {@link ChangeFeed#getDurableMicros}
-     * @param isRefusing see {@link ChangeFeed#isRefusing}; only by its own backlog
+     * @param isRefusing see {@link ChangeFeed#isRefusing}; only by its own backlog and disks
+     * @param startMicros it needs no copy through this rank, because of retention or because the history starts there
+     * @param isPartial whether it may have or get more than it states, as before it has read its directory or its snapshot
      */
     record Report(
-            ImmutableRangeSet<Long> durableRanges, long recentFloorMicros, long durableMicros, boolean isRefusing) {}
+            ImmutableRangeSet<Long> durableRanges,
+            long recentFloorMicros,
+            long durableMicros,
+            boolean isRefusing,
+            long startMicros,
+            boolean isPartial,
+            boolean isWriteFailing) {}
 
     interface BlockSink {
         void addBlock(ChangeBlock block) throws IOException;

@@ -5,7 +5,6 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -25,10 +24,13 @@ final class FeedReplicator {
     private static final Duration REQUESTED_ROUND_INTERVAL = Duration.ofMillis(25);
     private static final int BUSY_STEPS_PER_ROUND = 4;
     private static final int IDLE_STEPS_PER_ROUND = 40;
+    private static final int MAX_STEPS_PER_REPAIR = 240;
+    private static final long NO_RANK = Long.MAX_VALUE;
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
 
     private final RecentChanges recent;
     private final FeedWriter writer;
+    private final Runnable afterStep;
     private final StepTimer roundTimer = new StepTimer();
     private final StepTimer fillerTimer = new StepTimer();
     private final Set<FeedPeer> askedPeers = ConcurrentHashMap.newKeySet();
@@ -44,9 +46,20 @@ final class FeedReplicator {
     private volatile PeerReports reports = PeerReports.UNKNOWN;
     private volatile RangeSet<Long> replicatedRanges = ImmutableRangeSet.of();
 
-    FeedReplicator(RecentChanges recent, FeedWriter writer) {
+    private volatile long originMicros;
+    private volatile long firstDurableMicros = NO_RANK;
+    private int stepsPerRepair;
+    private int stepsSinceRepair;
+
+    /** @param afterStep runs four times per second, on a thread that never waits for the feed's disk */
+    FeedReplicator(RecentChanges recent, FeedWriter writer, Runnable afterStep) {
         this.recent = recent;
         this.writer = writer;
+        this.afterStep = afterStep;
+    }
+
+    void startThreads() {
+        threads.forEach(Thread::start);
     }
 
     synchronized void setPeers(List<FeedPeer> newPeers, int newCopyCount) {
@@ -54,7 +67,6 @@ final class FeedReplicator {
         copyCount = newCopyCount;
         publishReports(new HashMap<>(reports.reportsByPeer()));
         requestRound();
-        threads.stream().filter(thread -> thread.getState() == Thread.State.NEW).forEach(Thread::start);
     }
 
     void stopThreads() {
@@ -70,9 +82,28 @@ final class FeedReplicator {
         return reports;
     }
 
-    /** Whether so few peers are silent that one of the others has every change that has enough copies. */
-    boolean hasEnoughReports() {
-        return reports.silentCount() < copyCount;
+    /** Whether so few peers are unknown that one of the others has every change that has enough copies. */
+    private boolean isSufficient(PeerReports candidate) {
+        return candidate.countUnknownPeers() < copyCount;
+    }
+
+    /** Whether f+1 peers write as usual, and have the changes through {@code rankMicros}. */
+    boolean hasWritingPeers(long rankMicros) {
+        return reports.countWritingPeers() >= copyCount && replicatedRanges.contains(rankMicros);
+    }
+
+    /** Returns the highest durable rank in the first sufficient reports, or Long.MAX_VALUE before those. */
+    long getFirstDurableMicros() {
+        return firstDurableMicros;
+    }
+
+    /** See {@link HistoryBounds#applyReports}. */
+    void setOriginMicros(long rankMicros) {
+        originMicros = rankMicros;
+    }
+
+    long getOriginMicros() {
+        return originMicros;
     }
 
     /** Makes the ranks through {@code rankMicros} a gap, unless this feed has them. */
@@ -98,11 +129,15 @@ final class FeedReplicator {
 
     /** Returns the ranks that should be retained, but are neither in memory nor in {@code store}. */
     RangeSet<Long> findGaps(FeedStore store) {
+        return findGapsAfter(store.getBounds().startMicros(), store);
+    }
+
+    private RangeSet<Long> findGapsAfter(long rankMicros, FeedStore store) {
         RangeSet<Long> gaps = TreeRangeSet.create();
         long headMicros = recent.getHeadMicros();
         gaps.add(Range.openClosed(headMicros, Math.max(headMicros, neededMicros.get())));
         gaps.add(Range.atMost(recent.getFloorMicros()));
-        gaps.remove(Range.atMost(store.getFloorMicros()));
+        gaps.remove(Range.atMost(rankMicros));
         gaps.removeAll(store.getSegmentMap().getCoverage());
         return gaps;
     }
@@ -116,6 +151,7 @@ final class FeedReplicator {
             boolean isBusy = recent.countBytesAfter(roundHeadMicros) > 0
                     || reports.hasRefusingPeer()
                     || writer.getFailure() != null
+                    || firstDurableMicros == NO_RANK
                     || store == null
                     || !findGaps(store).isEmpty();
             if (isRequested || ++stepCount >= (isBusy ? BUSY_STEPS_PER_ROUND : IDLE_STEPS_PER_ROUND)) {
@@ -123,10 +159,31 @@ final class FeedReplicator {
                 roundHeadMicros = recent.getHeadMicros();
                 peers.forEach(this::requestReport);
             }
+            if (store != null) {
+                updateBounds(store);
+            }
+            afterStep.run();
             if (isRequested) {
                 Uninterruptibles.sleepUninterruptibly(REQUESTED_ROUND_INTERVAL);
             }
         } while (roundTimer.waitForStep(STEP_MILLIS));
+    }
+
+    private void updateBounds(FeedStore store) {
+        PeerReports currentReports = reports;
+        // Until its first event, a replica does not know all of its gaps.
+        if (!isSufficient(currentReports) || recent.getHeadMicros() == 0) {
+            return;
+        }
+        HistoryBounds previous = store.getBounds();
+        HistoryBounds next = store.updateBounds(bounds ->
+                bounds.applyReports(currentReports, findGapsAfter(bounds.floorMicros(), store), originMicros, store));
+        if (next.startMicros() > Math.max(previous.startMicros(), next.floorMicros())) {
+            LOGGER.info("The change feed starts after the rank {}", next.startMicros());
+        }
+        if (!previous.lostRanges().enclosesAll(next.lostRanges())) {
+            LOGGER.error("No replica has the ranks {} of the change feed", next.lostRanges());
+        }
     }
 
     /** A silent peer must not delay the answers of the others. */
@@ -151,6 +208,9 @@ final class FeedReplicator {
         reportsByPeer.keySet().retainAll(peers);
         reports = new PeerReports(Map.copyOf(reportsByPeer), peers.size() - reportsByPeer.size());
         replicatedRanges = reports.findReplicatedRanges(copyCount);
+        if (firstDurableMicros == NO_RANK && isSufficient(reports)) {
+            firstDurableMicros = reports.findHighestDurableMicros();
+        }
     }
 
     private void runFiller() {
@@ -158,27 +218,37 @@ final class FeedReplicator {
         while (fillerTimer.waitForStep(STEP_MILLIS)) {
             FeedStore store = writer.getStore();
             PeerReports currentReports = reports;
-            if (store != null && currentReports != exhaustedReports) {
-                exhaustedReports = currentReports;
-                try {
+            if (store == null) {
+                continue;
+            }
+            try {
+                repairIfDue(store);
+                if (currentReports != exhaustedReports) {
+                    exhaustedReports = currentReports;
                     fillGaps(store);
-                } catch (IOException | RuntimeException exception) {
-                    LOGGER.warn("Cannot fill the gaps of the change feed: {}", exception.toString());
                 }
+            } catch (RuntimeException exception) {
+                LOGGER.warn("Cannot fill the gaps of the change feed: {}", exception.toString());
             }
         }
     }
 
-    private void fillGaps(FeedStore store) throws IOException {
-        var filler = new GapFiller(store, fillerTimer::isStopping);
-        while (!fillerTimer.isStopping()
-                && filler.fillSlice(findGaps(store), reports, Math.max(recent.getHeadMicros(), neededMicros.get()))) {
-            LOGGER.debug("The change feed lacks the ranks {}", findGaps(store));
+    /** The interval doubles, since a damaged disk can take long for each attempt. */
+    private void repairIfDue(FeedStore store) {
+        if (!store.needsRepair()) {
+            stepsPerRepair = 0;
+        } else if (++stepsSinceRepair > stepsPerRepair) {
+            stepsSinceRepair = 0;
+            stepsPerRepair = Math.clamp(2L * stepsPerRepair, 1, MAX_STEPS_PER_REPAIR);
+            store.repairSegments();
         }
-        // What precedes the history of every replica, as after an upgrade or a restore, is no gap.
-        RangeSet<Long> existingRanges = reports.findObtainableRanges();
-        existingRanges.add(Range.greaterThan(recent.getFloorMicros()));
-        existingRanges.addAll(store.getSegmentMap().getCoverage());
-        store.raiseFloor(existingRanges.span().lowerEndpoint());
+    }
+
+    private void fillGaps(FeedStore store) {
+        var filler = new GapFiller(store, fillerTimer::isStopping);
+        do {
+            updateBounds(store);
+        } while (!fillerTimer.isStopping()
+                && filler.fillSlice(findGaps(store), reports, Math.max(recent.getHeadMicros(), neededMicros.get())));
     }
 }

@@ -1,19 +1,24 @@
 package io.seatlog.feed;
 
 import com.google.common.collect.Range;
-import io.seatlog.command.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,18 +27,29 @@ final class FeedStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(FeedStore.class);
     private static final String FLOOR_FILE = "floor";
     static final String DIVERGED_FILE = "diverged";
-    private static final long MAX_RESERVED_BYTES = 2L << 30;
-    private static final int DISK_BYTES_PER_RESERVED_BYTE = 20;
+    private static final Comparator<Segment> DELETION_ORDER = Comparator.comparing(
+                    (Segment segment) -> segment.getRange().upperEndpoint())
+            .thenComparing(segment -> segment.file);
 
     private final FeedOptions options;
-    private final FileStore fileSystem;
-    private final long reservedBytes;
+    private final DiskSpace diskSpace;
     private final SegmentMap segmentMap = new SegmentMap();
-    private final Set<Segment> segments = ConcurrentHashMap.newKeySet();
-    private final AtomicLong lastSegmentNumber = new AtomicLong();
-    private volatile long floorMicros;
+    private final Set<Segment> openSegments = ConcurrentHashMap.newKeySet();
+    /** The segments that get no further block, each with its share of {@link #closedBytes}. */
+    private final NavigableMap<Segment, Long> closedSegments = new TreeMap<>(DELETION_ORDER);
 
-    /** The caller must hold the lock of the data directory. */
+    private final Set<Segment> unsealedSegments = ConcurrentHashMap.newKeySet();
+    private final Set<Path> unreadableFiles = ConcurrentHashMap.newKeySet();
+    private final AtomicLong lastSegmentNumber = new AtomicLong();
+    private final AtomicReference<HistoryBounds> bounds = new AtomicReference<>(HistoryBounds.NONE);
+    /** Keeps a repair from writing the index of a segment that is being deleted. */
+    private final Object deletionLock = new Object();
+
+    private HistoryBounds savedBounds;
+    private long closedBytes;
+    private volatile boolean hasIgnoredBlocks;
+
+    /** The caller must hold the lock of the data directory. Works on a full or read-only disk, and with unreadable segments. */
     FeedStore(FeedOptions options) throws IOException {
         this.options = options;
         Path directory = options.directory();
@@ -41,14 +57,24 @@ final class FeedStore {
             Files.createDirectory(directory);
             FeedFiles.syncParentDirectory(directory);
         }
-        fileSystem = Files.getFileStore(directory);
-        reservedBytes = Math.min(MAX_RESERVED_BYTES, fileSystem.getTotalSpace() / DISK_BYTES_PER_RESERVED_BYTE);
+        diskSpace = new DiskSpace(directory, options);
         moveDivergedFilesAside();
-        floorMicros = readFloor();
+        savedBounds = readBounds();
+        bounds.set(savedBounds);
         for (Path file : listSegmentFiles(directory)) {
             String name = file.getFileName().toString();
             lastSegmentNumber.set(Long.parseLong(name.substring(0, name.indexOf('.'))));
-            loadSegment(file);
+            try {
+                loadSegment(file, segment -> segmentMap.addRange(segment.getRange(), segment));
+            } catch (ForeignSegmentException exception) {
+                throw exception;
+            } catch (IOException exception) {
+                LOGGER.error(
+                        "Cannot read {}: {}. A later attempt or a peer will provide its changes.",
+                        file,
+                        exception.toString());
+                unreadableFiles.add(file);
+            }
         }
     }
 
@@ -63,25 +89,41 @@ final class FeedStore {
         }
     }
 
-    private void loadSegment(Path file) throws IOException {
+    private void loadSegment(Path file, Consumer<Segment> publisher) throws IOException {
         Segment segment =
                 Segment.loadSegment(file, options.clusterId(), options.schemas().get());
         if (segment == null) {
             LOGGER.warn("Ignoring {}, which has no valid block", file);
+            if (Files.size(file) > Segment.encodeHeader(options.clusterId()).length) {
+                hasIgnoredBlocks = true;
+            }
             return;
         }
-        segment.sealSegment();
-        addRange(segment, segment.getRange().lowerEndpoint());
+        if (!segment.isSealed()) {
+            segment.syncFile();
+            trySealing(segment);
+        }
+        publisher.accept(segment);
+        closeSegment(segment);
     }
 
-    private long readFloor() throws IOException {
+    private static void trySealing(Segment segment) {
         try {
-            return Frames.readFrame(ByteBuffer.wrap(
-                            Files.readAllBytes(options.directory().resolve(FLOOR_FILE))))
-                    .readVarint();
-        } catch (NoSuchFileException | DamagedFeedException _) {
-            // Retention and the peers establish it again.
-            return 0;
+            segment.sealSegment();
+        } catch (IOException exception) {
+            LOGGER.debug("Cannot write the index of {}: {}", segment.file, exception.toString());
+        }
+    }
+
+    private HistoryBounds readBounds() {
+        Path file = options.directory().resolve(FLOOR_FILE);
+        try {
+            return HistoryBounds.decodeContent(Frames.readFrame(ByteBuffer.wrap(Files.readAllBytes(file))));
+        } catch (NoSuchFileException _) {
+            return HistoryBounds.NONE;
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot read {}: {}. Retention and the peers establish it again.", file, exception.toString());
+            return HistoryBounds.NONE;
         }
     }
 
@@ -116,30 +158,36 @@ final class FeedStore {
         return segmentMap;
     }
 
-    /** Returns the rank through which changes were deleted on purpose, or never existed on any replica. */
-    long getFloorMicros() {
-        return floorMicros;
+    DiskSpace getDiskSpace() {
+        return diskSpace;
     }
 
-    synchronized void raiseFloor(long newFloorMicros) throws IOException {
-        if (newFloorMicros > floorMicros) {
-            var content = new ByteWriter(16);
-            content.writeVarint(newFloorMicros);
-            FeedFiles.replaceFile(options.directory().resolve(FLOOR_FILE), Frames.createFrame(content));
-            floorMicros = newFloorMicros;
+    HistoryBounds getBounds() {
+        return Objects.requireNonNull(bounds.get());
+    }
+
+    /** The result applies at once, since the disk may be too full for {@link #saveBounds}. */
+    HistoryBounds updateBounds(UnaryOperator<HistoryBounds> update) {
+        return bounds.updateAndGet(update);
+    }
+
+    /** Only one thread may call it. */
+    void saveBounds() throws IOException {
+        HistoryBounds current = getBounds();
+        if (!current.equals(savedBounds)) {
+            FeedFiles.replaceFile(options.directory().resolve(FLOOR_FILE), current.encodeFrame());
+            savedBounds = current;
         }
     }
 
-    long countBytes() {
-        return segments.stream().mapToLong(Segment::getByteCount).sum();
+    synchronized long countBytes() {
+        return closedBytes
+                + openSegments.stream().mapToLong(Segment::getByteCount).sum();
     }
 
     /** The log may share the disk, and a replica stops when it cannot write that. */
     void checkFreeSpace() throws IOException {
-        long usableBytes = fileSystem.getUsableSpace();
-        if (usableBytes < reservedBytes) {
-            throw new IOException("its disk has less than " + (reservedBytes >> 20) + " MiB free");
-        }
+        diskSpace.checkAbove(DiskSpace.Level.LOW);
     }
 
     Path allocateSegmentPath() throws IOException {
@@ -150,28 +198,105 @@ final class FeedStore {
 
     /** Publishes the durable blocks of {@code segment} after {@code afterMicros}. */
     void addRange(Segment segment, long afterMicros) {
-        segments.add(segment);
+        openSegments.add(segment);
         segmentMap.addRange(Range.openClosed(afterMicros, segment.getRange().upperEndpoint()), segment);
     }
 
-    /** Deletes the oldest sealed segments while they exceed the retention or the size limit. */
+    /** Subjects {@code segment} to retention. A further call updates its size. */
+    synchronized void closeSegment(Segment segment) {
+        openSegments.remove(segment);
+        closedBytes += segment.getByteCount() - closedSegments.getOrDefault(segment, 0L);
+        closedSegments.put(segment, segment.getByteCount());
+        if (segment.isSealed()) {
+            unsealedSegments.remove(segment);
+        } else {
+            unsealedSegments.add(segment);
+        }
+    }
+
+    private synchronized boolean isClosed(Segment segment) {
+        return closedSegments.containsKey(segment);
+    }
+
+    /** Whether the directory has changes that cannot be read. */
+    boolean hasDamage() {
+        return hasIgnoredBlocks || hasUnreadableParts();
+    }
+
+    /** Whether the directory may have more than its coverage. */
+    boolean hasReadErrors() {
+        return !unreadableFiles.isEmpty() || segmentMap.hasReadErrors();
+    }
+
+    boolean needsRepair() {
+        return hasUnreadableParts() || !unsealedSegments.isEmpty();
+    }
+
+    private boolean hasUnreadableParts() {
+        return !unreadableFiles.isEmpty() || !segmentMap.listUnreadableRanges().isEmpty();
+    }
+
+    /** Repeats the reads and the index writes that have failed. */
+    void repairSegments() {
+        for (Path file : List.copyOf(unreadableFiles)) {
+            try {
+                loadSegment(file, segmentMap::addUncoveredRanges);
+                unreadableFiles.remove(file);
+            } catch (NoSuchFileException _) {
+                unreadableFiles.remove(file);
+            } catch (IOException exception) {
+                LOGGER.debug("Cannot read {}: {}", file, exception.toString());
+            }
+        }
+        segmentMap.listUnreadableRanges().forEach((range, segment) -> {
+            try {
+                segment.repairIndex(options.schemas().get());
+                sealIfClosed(segment);
+                segmentMap.retryPages(range, segment);
+            } catch (IOException exception) {
+                LOGGER.debug("Cannot read {}: {}", segment.file, exception.toString());
+            }
+        });
+        unsealedSegments.forEach(this::sealIfClosed);
+    }
+
+    private void sealIfClosed(Segment segment) {
+        synchronized (deletionLock) {
+            if (isClosed(segment)) {
+                trySealing(segment);
+                closeSegment(segment);
+            }
+        }
+    }
+
+    /** Deletes the oldest closed segments while they exceed the retention or the size limit. */
     void applyRetention(long nowMicros) throws IOException {
         long minThroughMicros = nowMicros - TimeUnit.MICROSECONDS.convert(options.retention());
         while (true) {
-            Segment oldest = segments.stream()
-                    .filter(Segment::isSealed)
-                    .min(Comparator.comparing(segment -> segment.getRange().upperEndpoint()))
-                    .orElse(null);
-            if (oldest == null
-                    || (oldest.getRange().upperEndpoint() >= minThroughMicros
-                            && countBytes() <= options.maxDiskBytes())) {
+            Segment oldest = findExpiredSegment(minThroughMicros);
+            if (oldest == null) {
                 return;
             }
-            segmentMap.removeRange(oldest.getRange(), oldest);
-            segments.remove(oldest);
-            // Deleting comes first, since the disk may be too full for the floor's file.
-            oldest.deleteFiles();
-            raiseFloor(oldest.getRange().upperEndpoint());
+            updateBounds(current -> current.raiseFloor(oldest.getRange().upperEndpoint()));
+            segmentMap.removeSegment(oldest);
+            synchronized (deletionLock) {
+                oldest.deleteFiles();
+                forgetSegment(oldest);
+            }
         }
+    }
+
+    private synchronized @Nullable Segment findExpiredSegment(long minThroughMicros) {
+        return closedSegments.isEmpty()
+                        || (closedSegments.firstKey().getRange().upperEndpoint() >= minThroughMicros
+                                && countBytes() <= options.maxDiskBytes())
+                ? null
+                : closedSegments.firstKey();
+    }
+
+    private synchronized void forgetSegment(Segment segment) {
+        closedBytes -= closedSegments.getOrDefault(segment, 0L);
+        closedSegments.remove(segment);
+        unsealedSegments.remove(segment);
     }
 }

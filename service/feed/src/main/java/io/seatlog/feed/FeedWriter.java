@@ -11,13 +11,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread that opens the {@link FeedStore} and copies the successful {@link RecentChanges} to it. Nothing waits for it:
- * what is evicted before it was written is a gap.
+ * The thread that opens the {@link FeedStore} and copies the successful {@link RecentChanges} to it. It skips what was evicted
+ * because f+1 peers have it, which is then a gap.
  */
 final class FeedWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FeedWriter.class);
     private static final long SYNC_INTERVAL_MILLIS = 250;
-    private static final long RETENTION_INTERVAL_MICROS = 1_000_000;
     /** A range without commands is written once it is this long. */
     private static final long IDLE_BLOCK_MICROS = 2_000_000;
 
@@ -25,27 +24,31 @@ final class FeedWriter {
     private static final int MIN_BLOCK_BYTES = ChangeBlock.TARGET_BYTES / 2;
 
     private static final int MAX_BLOCKS_PER_SYNC = 128;
+    private static final Duration MAX_STEP_DURATION = Duration.ofSeconds(5);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
 
     private final FeedOptions options;
     private final RecentChanges recent;
+    private final LogDiskMonitor logDisk;
     private final StepTimer timer = new StepTimer();
     private final AtomicLong requestedMicros = new AtomicLong();
     private final Thread thread =
             Thread.ofPlatform().daemon().name("feed-writer").unstarted(this::runSteps);
     private @Nullable SegmentAppender appender;
     private volatile long writtenMicros;
-    private long retentionDueMicros;
+    private volatile long progressNanos;
     private volatile @Nullable FeedStore store;
     private volatile @Nullable String failure;
     private volatile boolean hasDiverged;
 
-    FeedWriter(FeedOptions options, RecentChanges recent) {
+    FeedWriter(FeedOptions options, RecentChanges recent, LogDiskMonitor logDisk) {
+        this.logDisk = logDisk;
         this.options = options;
         this.recent = recent;
     }
 
     void startThread() {
+        progressNanos = System.nanoTime();
         thread.start();
     }
 
@@ -63,10 +66,12 @@ final class FeedWriter {
         return store;
     }
 
-    /** Returns why the last attempt to open or write has failed, or null. */
+    /** Returns why the last attempt to open or write has failed or hangs, or null. */
     @Nullable
     String getFailure() {
-        return failure;
+        return System.nanoTime() - progressNanos > MAX_STEP_DURATION.toNanos() && thread.isAlive()
+                ? "its disk has not completed an operation for " + MAX_STEP_DURATION.toSeconds() + " s"
+                : failure;
     }
 
     /** Writes through {@code rankMicros} without the usual delay. */
@@ -84,6 +89,7 @@ final class FeedWriter {
     private void runSteps() {
         do {
             runStep(false);
+            progressNanos = System.nanoTime();
         } while (timer.waitForStep(SYNC_INTERVAL_MILLIS));
         runStep(true);
         try {
@@ -100,21 +106,23 @@ final class FeedWriter {
             FeedStore openStore = store != null ? store : new FeedStore(options);
             store = openStore;
             if (appender == null) {
+                openStore.getSegmentMap().enableReadTimeout();
                 appender = new SegmentAppender(openStore);
             }
             if (hasDiverged) {
                 openStore.markDiverged();
                 return;
             }
-            if (recent.getHeadMicros() >= retentionDueMicros || failure != null) {
-                retentionDueMicros = recent.getHeadMicros() + RETENTION_INTERVAL_MICROS;
-                // One clock that is years ahead must not delete the history.
-                openStore.applyRetention(Math.min(recent.getHeadMicros(), System.currentTimeMillis() * 1000));
-            }
+            // Writing the changes takes far less space than keeping the log for them.
+            appender.setUsesReserve(logDisk.getLevel().hasReached(DiskSpace.Level.LOW));
             long headMicros = recent.getHeadMicros();
+            applyRetention(openStore);
             while (isWriteDue(headMicros, isLast)) {
                 writeBlocks(appender, headMicros);
+                applyRetention(openStore);
             }
+            openStore.saveBounds();
+            openStore.checkFreeSpace();
             if (failure != null && recent.getHeadMicros() - writtenMicros < IDLE_BLOCK_MICROS) {
                 failure = null;
                 LOGGER.info("Writing the change feed to {} again", options.directory());
@@ -122,6 +130,11 @@ final class FeedWriter {
         } catch (IOException | RuntimeException exception) {
             recordFailure(exception);
         }
+    }
+
+    private void applyRetention(FeedStore openStore) throws IOException {
+        // One clock that is years ahead must not delete the history.
+        openStore.applyRetention(Math.min(recent.getHeadMicros(), System.currentTimeMillis() * 1000));
     }
 
     private boolean isWriteDue(long headMicros, boolean isLast) {
@@ -146,6 +159,7 @@ final class FeedWriter {
         target.syncBlocks();
         writtenMicros = cursorMicros;
         recent.setWrittenMicros(writtenMicros);
+        progressNanos = System.nanoTime();
     }
 
     /** Returns the parts of the next block, or none if the changes after {@code afterMicros} have been evicted. */
@@ -172,6 +186,8 @@ final class FeedWriter {
                     exception.toString(),
                     exception instanceof IOException ? null : exception);
         }
-        failure = exception.getClass() == IOException.class ? exception.getMessage() : exception.toString();
+        failure = exception.getClass() == IOException.class || exception instanceof ForeignSegmentException
+                ? exception.getMessage()
+                : exception.toString();
     }
 }

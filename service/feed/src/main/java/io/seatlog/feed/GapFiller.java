@@ -69,7 +69,8 @@ final class GapFiller {
 
                     @Override
                     public void addBlock(ChangeBlock block) throws IOException {
-                        if (isStopping.getAsBoolean() || block.throughMicros() <= store.getFloorMicros()) {
+                        if (isStopping.getAsBoolean()
+                                || block.throughMicros() <= store.getBounds().startMicros()) {
                             throw new IOException("the range is no longer needed");
                         }
                         appender.appendBlock(List.of(block));

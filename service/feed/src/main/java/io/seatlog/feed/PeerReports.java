@@ -34,19 +34,51 @@ record PeerReports(Map<FeedPeer, FeedPeer.Report> reportsByPeer, int silentCount
         return copyCount < rangesByCount.size() ? rangesByCount.get(copyCount) : ImmutableRangeSet.of();
     }
 
-    /**
-     * Returns the ranks for which this replica need not keep its log: those that {@code copyCount} peers have, and those that
-     * no peer offers although one has given up its log for them. That peer has then counted the copies, or has deleted them.
-     */
+    /** Returns the ranks that {@code copyCount} peers have, or no longer need. Their segments end at different ranks. */
     RangeSet<Long> findReplicatedRanges(int copyCount) {
+        return findCommonRanges(
+                reportsByPeer.values().stream()
+                        .map(report -> report.durableRanges()
+                                .union(ImmutableRangeSet.copyOf(List.of(Range.atMost(report.startMicros())))))
+                        .toList(),
+                copyCount);
+    }
+
+    /** Returns the ranks that no peer has although one has given up its log for them. It has then counted their copies. */
+    RangeSet<Long> findAbandonedRanges() {
         RangeSet<Long> ranges = TreeRangeSet.create();
         reportsByPeer.values().forEach(report -> ranges.add(Range.openClosed(0L, report.durableMicros())));
-        List<ImmutableRangeSet<Long>> copies = reportsByPeer.values().stream()
-                .map(FeedPeer.Report::durableRanges)
-                .toList();
-        copies.forEach(ranges::removeAll);
-        ranges.addAll(findCommonRanges(copies, copyCount));
+        // Two laggards would wait for each other if what a peer may yet execute counted.
+        reportsByPeer.values().forEach(report -> ranges.removeAll(report.durableRanges()));
         return ranges;
+    }
+
+    /** Returns how many peers may have any rank. */
+    long countUnknownPeers() {
+        return silentCount
+                + reportsByPeer.values().stream()
+                        .filter(FeedPeer.Report::isPartial)
+                        .count();
+    }
+
+    long countWritingPeers() {
+        return reportsByPeer.values().stream()
+                .filter(report -> !report.isWriteFailing())
+                .count();
+    }
+
+    long findHighestStartMicros() {
+        return reportsByPeer.values().stream()
+                .mapToLong(FeedPeer.Report::startMicros)
+                .max()
+                .orElse(0);
+    }
+
+    long findHighestDurableMicros() {
+        return reportsByPeer.values().stream()
+                .mapToLong(FeedPeer.Report::durableMicros)
+                .max()
+                .orElse(0);
     }
 
     boolean hasRefusingPeer() {
@@ -59,17 +91,14 @@ record PeerReports(Map<FeedPeer, FeedPeer.Report> reportsByPeer, int silentCount
         return false;
     }
 
-    /** Returns the ranks that a peer has or will have. A silent peer may have any. */
-    RangeSet<Long> findObtainableRanges() {
-        return silentCount > 0 ? TreeRangeSet.create(List.of(Range.greaterThan(0L))) : findOfferedRanges();
-    }
-
     /** Returns the ranks that an answering peer has or will have. */
     RangeSet<Long> findOfferedRanges() {
         RangeSet<Long> ranges = TreeRangeSet.create();
         for (FeedPeer.Report report : reportsByPeer.values()) {
             ranges.addAll(report.durableRanges());
-            ranges.add(Range.greaterThan(report.recentFloorMicros()));
+            if (!report.isPartial()) {
+                ranges.add(Range.greaterThan(report.recentFloorMicros()));
+            }
         }
         return ranges;
     }

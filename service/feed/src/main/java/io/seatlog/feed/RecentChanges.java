@@ -7,10 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest output of the sequencer, failed commands included, in memory. It is also the queue of the
- * {@link FeedWriter}. Thread-safe.
+ * {@link FeedWriter}. It evicts only durable changes, so its producer must limit the {@linkplain #countBacklogBytes backlog}.
+ * Thread-safe.
  */
 final class RecentChanges {
-    /** About one second at peak load, so that a small retention does not turn every slow sync into a gap. */
+    /** About one second at peak load, so that a small retention does not let every slow sync stop the execution. */
     private static final long MIN_CAPACITY_BYTES = 16 << 20;
 
     private static final int OVERHEAD_BYTES_PER_BLOCK = 320;
@@ -21,7 +22,7 @@ final class RecentChanges {
     private final long retentionBytes;
     private final NavigableMap<Long, Entry> entriesByThrough = new TreeMap<>();
     private long endByteOffset;
-    private long startMicros;
+    private long durableMicros;
     private long floorMicros;
     private long headMicros;
     private long writtenMicros;
@@ -31,7 +32,7 @@ final class RecentChanges {
         this.retentionBytes = retentionBytes;
     }
 
-    /** Returns the size beyond which even unwritten blocks are evicted. */
+    /** Returns the size beyond which even blocks that only peers have written are evicted. */
     long getCapacityBytes() {
         return Math.max(retentionBytes, MIN_CAPACITY_BYTES);
     }
@@ -39,8 +40,9 @@ final class RecentChanges {
     synchronized void addBlock(ChangeBlock block) {
         if (block.afterMicros() != headMicros) {
             entriesByThrough.clear();
-            startMicros = block.afterMicros();
-            floorMicros = startMicros;
+            floorMicros = block.afterMicros();
+            // The log can regenerate only what follows a snapshot.
+            raiseDurableRank(floorMicros);
         }
         headMicros = block.throughMicros();
         if (!block.isEmpty()) {
@@ -58,6 +60,7 @@ final class RecentChanges {
 
     private void evictBlocks() {
         while (!entriesByThrough.isEmpty()
+                && entriesByThrough.firstKey() <= durableMicros
                 && countBytesAfter(floorMicros)
                         > (entriesByThrough.firstKey() <= writtenMicros
                                 ? Math.min(retentionBytes, getCapacityBytes() - otherBytes)
@@ -68,6 +71,21 @@ final class RecentChanges {
 
     synchronized void setWrittenMicros(long newWrittenMicros) {
         writtenMicros = newWrittenMicros;
+        raiseDurableRank(writtenMicros);
+    }
+
+    /** Allows the eviction of the changes through {@code rankMicros}. */
+    synchronized void raiseDurableRank(long rankMicros) {
+        durableMicros = Math.max(durableMicros, rankMicros);
+    }
+
+    synchronized long getDurableMicros() {
+        return durableMicros;
+    }
+
+    /** Returns the size of the blocks that cannot be evicted yet. */
+    synchronized long countBacklogBytes() {
+        return countBytesAfter(durableMicros);
     }
 
     /**
@@ -95,11 +113,6 @@ final class RecentChanges {
     synchronized long countBytesAfter(long cursorMicros) {
         Map.Entry<Long, Entry> next = entriesByThrough.higherEntry(cursorMicros);
         return next == null ? 0 : endByteOffset - next.getValue().startByteOffset();
-    }
-
-    /** Returns the rank of the last restored snapshot, or 0. The log can regenerate only what follows it. */
-    synchronized long getStartMicros() {
-        return startMicros;
     }
 
     synchronized long getFloorMicros() {

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -63,18 +62,19 @@ final class Segment {
      * Changes no file. Without a valid index file, the segment ends before its first damaged or incomplete block.
      *
      * @return null if the file has no valid block
-     * @throws IOException also if the file belongs to another cluster or release
+     * @throws ForeignSegmentException if the file belongs to another cluster or release
      */
     static @Nullable Segment loadSegment(Path file, UUID clusterId, ChangeSchema schema) throws IOException {
         try (var channel = FileChannel.open(file)) {
             ByteReader header = Frames.readFrame(FeedFiles.readFrameBytes(channel, 0));
             long version = header.readVarint();
             if (version != FORMAT_VERSION) {
-                throw new IOException(file + " has the format " + version + "; expected " + FORMAT_VERSION);
+                throw new ForeignSegmentException(file + " has the format " + version + "; expected " + FORMAT_VERSION);
             }
             var owner = new UUID(header.readLong(), header.readLong());
             if (!owner.equals(clusterId)) {
-                throw new IOException(file + " belongs to the cluster " + owner + "; expected " + clusterId);
+                throw new ForeignSegmentException(
+                        file + " belongs to the cluster " + owner + "; expected " + clusterId);
             }
             var indexFile = new IndexFile(getIndexPath(file));
             if (isIndexValid(indexFile, channel.size())) {
@@ -86,11 +86,20 @@ final class Segment {
         }
     }
 
-    private static boolean isIndexValid(IndexFile indexFile, long segmentBytes) throws IOException {
+    private static boolean isIndexValid(IndexFile indexFile, long segmentBytes) {
         try {
             return indexFile.readPageTable().getEndOffset() <= segmentBytes;
-        } catch (DamagedFeedException | NoSuchFileException _) {
+        } catch (IOException _) {
             return false;
+        }
+    }
+
+    /** Replaces an index file that cannot be read with an index in memory, which unseals the segment. */
+    synchronized void repairIndex(ChangeSchema schema) throws IOException {
+        if (index instanceof IndexFile indexFile && !isIndexValid(indexFile, Long.MAX_VALUE)) {
+            try (var channel = FileChannel.open(file)) {
+                index = scanBlocks(channel, schema);
+            }
         }
     }
 
@@ -140,13 +149,16 @@ final class Segment {
         byteCount = table.getEndOffset();
     }
 
-    /** Moves the index from memory to its file. No block may follow. */
+    /** After a crash of the process, the blocks may be in the page cache only. */
+    void syncFile() throws IOException {
+        try (var channel = FileChannel.open(file)) {
+            channel.force(false);
+        }
+    }
+
+    /** Moves the index from memory to its file. All blocks must be durable, and none may follow. */
     synchronized void sealSegment() throws IOException {
         if (index instanceof IndexBuilder builder) {
-            // After a crash of the process, the blocks may be in the page cache only.
-            try (var channel = FileChannel.open(file)) {
-                channel.force(false);
-            }
             byte[] bytes = builder.encodeIndex();
             FeedFiles.replaceFile(getIndexPath(file), bytes);
             byteCount = builder.getEndOffset() + bytes.length;

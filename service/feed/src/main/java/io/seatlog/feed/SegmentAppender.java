@@ -27,9 +27,14 @@ final class SegmentAppender implements AutoCloseable {
     private final ColumnCompressor compressor = new ColumnCompressor();
     private final ByteWriter frame = new ByteWriter(1024);
     private @Nullable OpenSegment current;
+    private DiskSpace.Level stopLevel = DiskSpace.Level.LOW;
 
     SegmentAppender(FeedStore store) {
         this.store = store;
+    }
+
+    void setUsesReserve(boolean usesReserve) {
+        stopLevel = usesReserve ? DiskSpace.Level.EXHAUSTED : DiskSpace.Level.LOW;
     }
 
     /** Writes the adjacent {@code parts} as one block. */
@@ -46,7 +51,7 @@ final class SegmentAppender implements AutoCloseable {
         OpenSegment open = current != null ? current : createSegment(afterMicros, throughMicros);
         current = open;
         try {
-            store.checkFreeSpace();
+            store.getDiskSpace().checkAbove(stopLevel);
             frame.truncate(0);
             frame.writeUnsigned(0, Frames.HEADER_BYTES);
             BlockCodec.writeContent(parts, compressor, frame);
@@ -60,7 +65,7 @@ final class SegmentAppender implements AutoCloseable {
     }
 
     private OpenSegment createSegment(long afterMicros, long firstThroughMicros) throws IOException {
-        store.checkFreeSpace();
+        store.getDiskSpace().checkAbove(stopLevel);
         Path file = store.allocateSegmentPath();
         var channel = FileChannel.open(file, CREATE_NEW, WRITE);
         try {
@@ -101,20 +106,26 @@ final class SegmentAppender implements AutoCloseable {
         if (open == null) {
             return;
         }
-        if (open.segment.getRange().isEmpty()) {
-            open.segment.deleteFiles();
-        } else {
-            open.segment.sealSegment();
+        try {
+            if (open.segment.getRange().isEmpty()) {
+                open.segment.deleteFiles();
+            } else {
+                open.segment.sealSegment();
+            }
+        } finally {
+            close();
         }
-        close();
     }
 
-    /** The next start seals the segment. */
+    /** The store or the next start seals the segment. */
     @Override
     public void close() throws IOException {
         OpenSegment open = current;
         current = null;
         if (open != null) {
+            if (!open.segment.getRange().isEmpty()) {
+                store.closeSegment(open.segment);
+            }
             open.channel.close();
         }
     }

@@ -7,10 +7,10 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeMap;
 import com.google.common.collect.TreeRangeSet;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,20 +28,79 @@ public final class SegmentMap {
 
     private final RangeMap<Long, Segment> segmentsByRange = TreeRangeMap.create();
     private final RangeSet<Long> coverage = TreeRangeSet.create();
+    /** The ranks that are not covered because a read has failed. The failure may be temporary. */
+    private final RangeMap<Long, Segment> unreadableRanges = TreeRangeMap.create();
+    /** The unreadable ranks whose bytes are wrong or deleted. */
+    private final RangeSet<Long> damagedRanges = TreeRangeSet.create();
+
+    private volatile @Nullable ReadTimeout timeout;
+
+    /** A replica must answer in time, while a tool can wait for a slow disk. */
+    void enableReadTimeout() {
+        timeout = new ReadTimeout();
+    }
+
+    private <T> T runRead(ReadTimeout.Read<T> read) throws IOException {
+        ReadTimeout current = timeout;
+        return current == null ? read.call() : current.runRead(read);
+    }
 
     synchronized void addRange(Range<Long> range, Segment segment) {
         segmentsByRange.putCoalescing(range, segment);
         coverage.add(range);
+        unreadableRanges.remove(range);
+        damagedRanges.remove(range);
     }
 
-    /** Leaves the parts of {@code range} that other segments provide. */
-    synchronized void removeRange(Range<Long> range, Segment segment) {
-        Map.copyOf(segmentsByRange.subRangeMap(range).asMapOfRanges()).forEach((part, owner) -> {
-            if (owner == segment) {
-                segmentsByRange.remove(part);
-                coverage.remove(part);
+    /** Like {@link #addRange}, but other segments take precedence. */
+    synchronized void addUncoveredRanges(Segment segment) {
+        List.copyOf(coverage.complement().subRangeSet(segment.getRange()).asRanges())
+                .forEach(range -> addRange(range, segment));
+    }
+
+    /** Leaves the ranks that other segments provide. */
+    synchronized void removeSegment(Segment segment) {
+        listParts(segmentsByRange, segment.getRange(), segment).forEach(this::uncoverRange);
+        listParts(unreadableRanges, segment.getRange(), segment).forEach(unreadableRanges::remove);
+    }
+
+    private void uncoverRange(Range<Long> range) {
+        segmentsByRange.remove(range);
+        coverage.remove(range);
+    }
+
+    private static List<Range<Long>> listParts(RangeMap<Long, Segment> segments, Range<Long> range, Segment segment) {
+        return segments.subRangeMap(range).asMapOfRanges().entrySet().stream()
+                .filter(entry -> entry.getValue() == segment)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    synchronized Map<Range<Long>, Segment> listUnreadableRanges() {
+        return Map.copyOf(unreadableRanges.asMapOfRanges());
+    }
+
+    /** Whether a rank is unreadable because of an error that may pass. */
+    synchronized boolean hasReadErrors() {
+        return !damagedRanges.enclosesAll(unreadableRanges.asMapOfRanges().keySet());
+    }
+
+    /** Covers the pages of {@code segment} in the unreadable {@code range} that can be read again. */
+    void retryPages(Range<Long> range, Segment segment) throws IOException {
+        for (long cursorMicros = range.lowerEndpoint(); cursorMicros < range.upperEndpoint(); ) {
+            Range<Long> page = segment.findPageRange(cursorMicros + 1);
+            try {
+                segment.readPage(cursorMicros + 1);
+                restoreRange(page, segment);
+            } catch (IOException exception) {
+                LOGGER.debug("Cannot read the ranks {} of {}: {}", page, segment.file, exception.toString());
             }
-        });
+            cursorMicros = page.upperEndpoint();
+        }
+    }
+
+    private synchronized void restoreRange(Range<Long> range, Segment segment) {
+        listParts(unreadableRanges, range, segment).forEach(part -> addRange(part, segment));
     }
 
     public synchronized ImmutableRangeSet<Long> getCoverage() {
@@ -66,9 +125,10 @@ public final class SegmentMap {
             return null;
         }
         try {
-            return entry.getValue()
-                    .readPage(rankMicros)
+            return runRead(() -> entry.getValue().readPage(rankMicros))
                     .selectRange(entry.getKey().lowerEndpoint(), entry.getKey().upperEndpoint());
+        } catch (InterruptedIOException _) {
+            return null;
         } catch (IOException exception) {
             handleReadFailure(entry.getValue(), rankMicros, exception);
             return null;
@@ -80,7 +140,7 @@ public final class SegmentMap {
         try {
             return entry == null
                     ? new long[0]
-                    : Arrays.stream(entry.getValue().readPageBounds())
+                    : Arrays.stream(runRead(entry.getValue()::readPageBounds))
                             .filter(rank -> rank > afterMicros
                                     && rank <= throughMicros
                                     && entry.getKey().contains(rank))
@@ -100,7 +160,8 @@ public final class SegmentMap {
         Range<Long> range = entry.getKey();
         try {
             return new Candidates(
-                    range, entry.getValue().findCandidateRanges(terms).subRangeSet(range));
+                    range,
+                    runRead(() -> entry.getValue().findCandidateRanges(terms)).subRangeSet(range));
         } catch (IOException exception) {
             if (entry.getValue().recordIndexFailure()) {
                 LOGGER.warn("Reading {} without its index: {}", entry.getValue().file, exception.toString());
@@ -112,23 +173,30 @@ public final class SegmentMap {
     private void handleReadFailure(Segment segment, long rankMicros, IOException cause) {
         Range<Long> damagedRange;
         try {
-            damagedRange = segment.findPageRange(rankMicros);
-        } catch (DamagedFeedException | NoSuchFileException _) {
-            damagedRange = segment.getRange();
+            damagedRange = runRead(() -> segment.findPageRange(rankMicros));
         } catch (IOException _) {
-            // The process may lack file descriptors, which says nothing about the segment.
-            LOGGER.warn("Cannot read {}: {}", segment.file, cause.toString());
-            return;
+            damagedRange = segment.getRange();
         }
-        Path file = segment.file;
         // Retention may have deleted it during the read.
-        if (Files.exists(file) || findSegment(rankMicros) != null) {
+        if (markUnreadable(damagedRange, segment, cause)) {
             LOGGER.error(
-                    "Cannot read the ranks {} of {}: {}. They must be copied from a replica again.",
+                    "Cannot read the ranks {} of {}: {}. A later attempt or a peer will provide them.",
                     damagedRange,
-                    file,
+                    segment.file,
                     cause.toString());
         }
-        removeRange(damagedRange, segment);
+    }
+
+    /** Returns whether {@code segment} has provided any rank of {@code range}. */
+    private synchronized boolean markUnreadable(Range<Long> range, Segment segment, IOException cause) {
+        List<Range<Long>> parts = listParts(segmentsByRange, range, segment);
+        for (Range<Long> part : parts) {
+            uncoverRange(part);
+            unreadableRanges.putCoalescing(part, segment);
+        }
+        if (cause instanceof DamagedFeedException || cause instanceof NoSuchFileException) {
+            damagedRanges.addAll(parts);
+        }
+        return !parts.isEmpty();
     }
 }

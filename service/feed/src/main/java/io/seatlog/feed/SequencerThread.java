@@ -16,14 +16,15 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the {@link ChangeSequencer} beside the executor. It does no I/O, so the executor may wait for it at a full queue.
- * Dropping instead would leave the same gap on every replica under the same load.
+ * Runs the {@link ChangeSequencer} beside the executor, which waits for it at a full queue. Dropping instead would leave the
+ * same gap on every replica under the same load.
  */
 final class SequencerThread implements ExecutionListener {
     static final long MAX_QUEUED_BYTES = 4 << 20;
 
     private static final int OVERHEAD_BYTES_PER_EVENT = 256;
     private static final int MAX_EVENTS_PER_STEP = 256;
+    private static final long MAX_STEP_BYTES = 1 << 20;
     // Polling spares the executor a system call per instance.
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long FULL_QUEUE_WAIT_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
@@ -38,7 +39,7 @@ final class SequencerThread implements ExecutionListener {
     private volatile boolean isStopping;
     private volatile @Nullable Throwable failure;
 
-    /** @param afterStep gets {@link ChangeSequencer#countPendingBytes} */
+    /** @param afterStep gets {@link ChangeSequencer#countPendingBytes}, and may block */
     SequencerThread(ChangeSequencer sequencer, LongConsumer afterStep) {
         this.sequencer = sequencer;
         this.afterStep = afterStep;
@@ -62,12 +63,18 @@ final class SequencerThread implements ExecutionListener {
 
     @Override
     public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
-        addEvent(batch.getByteCount(), () -> sequencer.onExecuted(coordinator, timestampMicros, batch, results));
+        addEvent(countBytes(batch, results), () -> sequencer.onExecuted(coordinator, timestampMicros, batch, results));
     }
 
     @Override
     public void onExecutedEarly(int coordinator, long timestampMicros, Batch batch, Results results) {
-        addEvent(batch.getByteCount(), () -> sequencer.onExecutedEarly(coordinator, timestampMicros, batch, results));
+        addEvent(
+                countBytes(batch, results),
+                () -> sequencer.onExecutedEarly(coordinator, timestampMicros, batch, results));
+    }
+
+    private static long countBytes(Batch batch, Results results) {
+        return (long) batch.getByteCount() + results.countResultBytes();
     }
 
     @Override
@@ -98,7 +105,7 @@ final class SequencerThread implements ExecutionListener {
         addEvent(0, () -> sequencer.restoreState(watermarkMicros, state));
     }
 
-    private void addEvent(int byteCount, Runnable action) {
+    private void addEvent(long byteCount, Runnable action) {
         var event = new Event(OVERHEAD_BYTES_PER_EVENT + byteCount, action);
         events.add(event);
         if (queuedBytes.addAndGet(event.byteCount()) > MAX_QUEUED_BYTES / 2) {
@@ -114,8 +121,12 @@ final class SequencerThread implements ExecutionListener {
 
     private void runSteps() {
         while (!isStopping || !events.isEmpty()) {
-            for (int count = 0; count < MAX_EVENTS_PER_STEP && !events.isEmpty(); count++) {
+            long stepBytes = 0;
+            for (int count = 0;
+                    count < MAX_EVENTS_PER_STEP && stepBytes < MAX_STEP_BYTES && !events.isEmpty();
+                    count++) {
                 Event event = events.remove();
+                stepBytes += event.byteCount();
                 event.action().run();
                 queuedBytes.addAndGet(-event.byteCount());
             }

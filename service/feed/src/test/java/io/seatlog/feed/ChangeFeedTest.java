@@ -344,7 +344,7 @@ class ChangeFeedTest {
         try (TestFeed laggard = openFeed("a");
                 TestFeed source = openFeed("b");
                 TestFeed downPeer = openFeed("c")) {
-            source.restoreSnapshot(40);
+            source.restoreBackup(40);
             source.executeSeconds(41, 50);
             downPeer.isReachable = false;
             laggard.feed.setPeers(List.of(source, downPeer), 2);
@@ -353,7 +353,7 @@ class ChangeFeedTest {
             laggard.restoreSnapshot(50);
             assertThat(laggard.readSuccessfulIds(40 * SECOND)).isEqualTo(listExpectedIds(41, 50));
             // Otherwise the member that is down could never be replaced.
-            assertThat(laggard.feed.getCompleteThroughMicros()).isEqualTo(50 * SECOND);
+            waitUntil(() -> laggard.feed.getCompleteThroughMicros() == 50 * SECOND);
         }
     }
 

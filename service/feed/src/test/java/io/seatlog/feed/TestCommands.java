@@ -10,6 +10,7 @@ import io.seatlog.command.Results;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -24,6 +25,12 @@ final class TestCommands implements ChangeSchema {
     }
 
     static void executeCommands(ExecutionListener listener, long timestampMicros, List<TestCommand> commands) {
+        executeCommands(listener, timestampMicros, commands, 0);
+    }
+
+    /** Each command gets a random result of {@code resultBytes}. */
+    static void executeCommands(
+            ExecutionListener listener, long timestampMicros, List<TestCommand> commands, int resultBytes) {
         var builder = new BatchBuilder();
         for (TestCommand command : commands) {
             var payload = new ByteWriter(1);
@@ -31,11 +38,26 @@ final class TestCommands implements ChangeSchema {
             builder.addCommand(
                     (timestampMicros / 1000) << 16, command.id(), command.keys(), command.keys().length, payload);
         }
+        byte[] data = new byte[commands.size() * resultBytes];
+        new SplittableRandom(timestampMicros).nextBytes(data);
+        byte[] outcomes = new byte[commands.size()];
+        Arrays.fill(outcomes, (byte) Outcome.EXECUTED.ordinal());
+        int[] resultOffsets = IntStream.rangeClosed(0, commands.size())
+                .map(index -> index * resultBytes)
+                .toArray();
         listener.onExecuted(
                 0,
                 timestampMicros,
                 builder.build(),
-                Results.createUniform(IntStream.range(0, commands.size()), Outcome.EXECUTED));
+                new Results(IntStream.range(0, commands.size()).toArray(), outcomes, resultOffsets, data));
+    }
+
+    /** Restores a snapshot that a replica with a feed has captured, and that reflects no command above its watermark. */
+    static void restoreSnapshot(ExecutionListener listener, long watermarkMicros) {
+        var source = new ChangeSequencer(new TestCommands(), _ -> {});
+        source.onWatermarkAdvanced(watermarkMicros);
+        listener.restoreState(watermarkMicros, source.captureState());
+        listener.onSnapshotRestored(watermarkMicros, watermarkMicros);
     }
 
     static List<Long> listIds(ChangeBlock block) {

@@ -52,6 +52,12 @@ final class TestFeed implements FeedPeer, AutoCloseable {
     }
 
     void executeSeconds(int firstSecond, int lastSecond) throws Exception {
+        submitSeconds(firstSecond, lastSecond);
+        waitUntil(() -> feed.getHeadMicros() >= lastSecond * SECOND);
+    }
+
+    /** Does not wait for the sequencer. */
+    void submitSeconds(int firstSecond, int lastSecond) {
         for (int second = firstSecond; second <= lastSecond; second++) {
             var random = new Random(second);
             List<TestCommand> commands = new ArrayList<>(List.of(new TestCommand(-1, Kind.FAILED, 0)));
@@ -64,7 +70,6 @@ final class TestFeed implements FeedPeer, AutoCloseable {
             TestCommands.executeCommands(feed, second * SECOND, commands);
             feed.onWatermarkAdvanced(second * SECOND);
         }
-        waitUntil(() -> feed.getHeadMicros() >= lastSecond * SECOND);
     }
 
     /** Also evicts them from memory, by advancing the watermark slightly. */
@@ -79,6 +84,12 @@ final class TestFeed implements FeedPeer, AutoCloseable {
     }
 
     void restoreSnapshot(int second) throws Exception {
+        TestCommands.restoreSnapshot(feed, second * SECOND);
+        waitUntil(() -> feed.getHeadMicros() >= second * SECOND);
+    }
+
+    /** Like a snapshot from before 0.5.0, a backup has no state of the feed. */
+    void restoreBackup(int second) throws Exception {
         feed.onSnapshotRestored(second * SECOND, second * SECOND);
         waitUntil(() -> feed.getHeadMicros() >= second * SECOND);
     }
@@ -111,8 +122,11 @@ final class TestFeed implements FeedPeer, AutoCloseable {
         }
         for (long cursorMicros = range.lowerEndpoint(); cursorMicros < range.upperEndpoint(); ) {
             try {
-                ChangeBlock block = feed.getSegmentMap().readBlock(cursorMicros).selectRange(0, range.upperEndpoint());
-                sink.addBlock(block);
+                ChangeBlock block = feed.getSegmentMap().readBlock(cursorMicros);
+                if (block == null) {
+                    throw new IOException("no segment has the changes after " + cursorMicros);
+                }
+                sink.addBlock(block.selectRange(0, range.upperEndpoint()));
                 cursorMicros = block.throughMicros();
             } catch (MissingChangesException exception) {
                 throw new IOException(exception);

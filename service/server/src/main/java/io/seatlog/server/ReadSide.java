@@ -188,7 +188,8 @@ final class ReadSide implements AutoCloseable {
             epochNumber = epoch.number();
             SortedMap<Integer, ReplicaConfig> replicas = members.getReplicas(epoch);
             overview.setEpoch(epochNumber, epoch.clusterVersion(), replicas);
-            connectPeers(replicas, epoch.maxFailures());
+            // A learner can leave at any time, so its feed counts as no copy.
+            connectPeers(Maps.filterKeys(replicas, epoch::hasMember), epoch.maxFailures());
         }
         replicaCount = epoch.members().size();
         return replicaCount;
@@ -209,6 +210,11 @@ final class ReadSide implements AutoCloseable {
                 frontEnd.collectExecutedLatencies(),
                 busyEvents.endInterval());
         overview.addReading(reading);
+    }
+
+    /** Must precede the stop of the replica, whose executor may be waiting for the feed. */
+    void prepareStop() {
+        feed.prepareStop();
     }
 
     @Override

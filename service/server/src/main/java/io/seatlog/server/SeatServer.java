@@ -239,6 +239,7 @@ public final class SeatServer implements AutoCloseable {
             return new SeatServer(
                     replica, members, warmup, frontEnd, readSide, new SpareHeapMonitor(replica::getStatus));
         } catch (IOException | RuntimeException exception) {
+            readSide.prepareStop();
             replica.close();
             readSide.close();
             throw exception;
@@ -285,6 +286,7 @@ public final class SeatServer implements AutoCloseable {
     /** Refuses new commands, answers the admitted ones, and stops. A concurrent call waits for the first. */
     @Override
     public synchronized void close() {
+        readSide.prepareStop();
         try {
             replica.close();
         } finally {

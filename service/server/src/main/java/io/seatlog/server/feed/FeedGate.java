@@ -12,15 +12,14 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Refuses new commands while the feed {@linkplain ChangeFeed#isRefusing could lose history} or is full. Retries pass, so that the
- * outcomes of earlier attempts become known.
+ * Refuses new commands while the feed {@linkplain ChangeFeed#isRefusing cannot store them} or is full. Retries pass for
+ * longer, so that the outcomes of earlier attempts become known.
  */
 public record FeedGate(CommandLog log, ChangeFeed feed) implements CommandLog {
     @Override
     public void submit(Batch commands, Consumer<Results> listener) {
         if (feed.isRefusing() || feed.isSequencerFull()) {
-            log.recordRefusals(commands.commandCount());
-            listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), Outcome.OVERLOADED));
+            refuseCommands(commands, listener);
         } else {
             log.submit(commands, listener);
         }
@@ -28,7 +27,16 @@ public record FeedGate(CommandLog log, ChangeFeed feed) implements CommandLog {
 
     @Override
     public void submitRetries(Batch commands, Consumer<Results> listener) {
-        log.submitRetries(commands, listener);
+        if (feed.isRefusingRetries()) {
+            refuseCommands(commands, listener);
+        } else {
+            log.submitRetries(commands, listener);
+        }
+    }
+
+    private void refuseCommands(Batch commands, Consumer<Results> listener) {
+        log.recordRefusals(commands.commandCount());
+        listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), Outcome.OVERLOADED));
     }
 
     @Override

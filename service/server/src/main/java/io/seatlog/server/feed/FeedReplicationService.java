@@ -36,11 +36,18 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
         try {
             checkClusterId(request.getClusterId());
             FeedPeer.Report report = queries.feed.createReport(request.getNeededMicros());
-            var response = FeedReport.newBuilder().setDurableMicros(report.durableMicros());
+            var response = FeedReport.newBuilder()
+                    .setDurableMicros(report.durableMicros())
+                    .setIsPartial(true)
+                    .setIsWriteFailing(true);
             // A replica with disputed results offers no changes, but a peer must be able to install its snapshot.
             if (!queries.host.hasDisputedResults()) {
                 queries.checkAvailable();
-                response.setRecentFloorMicros(report.recentFloorMicros()).setIsRefusing(report.isRefusing());
+                response.setRecentFloorMicros(report.recentFloorMicros())
+                        .setIsRefusing(report.isRefusing())
+                        .setStartMicros(report.startMicros())
+                        .setIsPartial(report.isPartial())
+                        .setIsWriteFailing(report.isWriteFailing());
                 for (Range<Long> range : report.durableRanges().asRanges()) {
                     response.addDurableBoundsMicros(range.lowerEndpoint())
                             .addDurableBoundsMicros(range.upperEndpoint());

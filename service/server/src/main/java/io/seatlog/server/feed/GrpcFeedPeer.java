@@ -161,8 +161,19 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
             ranges.add(
                     Range.openClosed(report.getDurableBoundsMicros(index), report.getDurableBoundsMicros(index + 1)));
         }
+        // Release 0.5.0 reports a disputed or unopened feed in this way.
+        boolean isPartial = report.getIsPartial()
+                || (report.getDurableMicros() > 0
+                        && report.getRecentFloorMicros() == 0
+                        && report.getDurableBoundsMicrosCount() == 0);
         return new Report(
-                ranges.build(), report.getRecentFloorMicros(), report.getDurableMicros(), report.getIsRefusing());
+                ranges.build(),
+                report.getRecentFloorMicros(),
+                report.getDurableMicros(),
+                report.getIsRefusing(),
+                report.getStartMicros(),
+                isPartial,
+                report.getIsWriteFailing());
     }
 
     @Override

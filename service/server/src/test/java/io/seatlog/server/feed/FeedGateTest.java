@@ -10,6 +10,7 @@ import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Outcome;
 import io.seatlog.seats.SeatOperation;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,32 @@ class FeedGateTest {
             waitForState(gate, LogStatus.State.SERVING);
             gate.submit(batch, _ -> {});
             assertThat(calls).contains("submit");
+        }
+    }
+
+    @Test
+    void refusesRetriesBeforeUnwrittenChangesStopTheExecution(@TempDir Path directory) throws Exception {
+        CommandLog log = Reflection.newProxy(CommandLog.class, (_, _, _) -> null);
+        try (var replica = new FeedFixture(Files.createFile(directory.resolve("file")), 0)) {
+            var gate = new FeedGate(log, replica.feed);
+            Batch retry = replica.addCommand(new BatchBuilder(), SeatOperation.HOLD, 1, 1)
+                    .build();
+            List<Outcome> outcomes = new ArrayList<>();
+            for (long micros = SECOND; outcomes.isEmpty(); micros += SECOND) {
+                var builder = new BatchBuilder();
+                for (int count = 0; count < 5_000; count++) {
+                    replica.addCommand(
+                            builder,
+                            SeatOperation.RELEASE,
+                            1,
+                            LongStream.range(0, 64).toArray());
+                }
+                replica.executeBatch(micros, builder.build(), null);
+                replica.advanceWatermark(micros);
+                gate.submitRetries(retry, results -> outcomes.add(results.getOutcome(0)));
+            }
+            assertThat(outcomes).containsExactly(Outcome.OVERLOADED);
+            assertThat(replica.feed.getRecentFloorMicros()).isZero();
         }
     }
 

@@ -1,0 +1,246 @@
+package io.seatlog.feed;
+
+import static io.seatlog.feed.TestCommands.SECOND;
+import static io.seatlog.feed.TestFeed.listExpectedIds;
+import static io.seatlog.feed.TestFeed.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+@Tag("slow")
+class FeedDiskFaultTest {
+    /** That of a disk with {@link FaultyDisk#TOTAL_BYTES}. */
+    private static final long RESERVED_BYTES = 1L << 30;
+
+    @TempDir
+    Path directory;
+
+    private final FaultyDisk disk = new FaultyDisk();
+
+    private TestFeed startFaultyFeed(String name) {
+        return new TestFeed(disk.wrapPath(directory.resolve(name)));
+    }
+
+    /** Leaves a sealed segment with the seconds through 10, and an unsealed one through 20. */
+    private void writeTwoSegments(String name) throws Exception {
+        for (int firstSecond : List.of(1, 11)) {
+            try (var replica = new TestFeed(directory.resolve(name))) {
+                replica.restoreSnapshot(firstSecond - 1);
+                replica.executeSeconds(firstSecond, firstSecond + 9);
+            }
+        }
+    }
+
+    private static void waitForChanges(TestFeed replica, int lastSecond) throws Exception {
+        waitUntil(() -> catchThrowable(() -> replica.readSuccessfulIds(0)) == null);
+        assertThat(replica.readSuccessfulIds(0)).isEqualTo(listExpectedIds(1, lastSecond));
+    }
+
+    private static CompletableFuture<?> startExecution(TestFeed replica, int lastSecond) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    replica.submitSeconds(1, lastSecond);
+                    return true;
+                },
+                Thread::startVirtualThread);
+    }
+
+    @Test
+    void replayWaitsForTheWriterInsteadOfEvictingChanges() throws Exception {
+        disk.isReadOnly = true;
+        try (TestFeed replica = startFaultyFeed("a")) {
+            CompletableFuture<?> execution = startExecution(replica, 1000);
+            waitUntil(replica.feed::isRefusing);
+            Thread.sleep(500);
+            assertThat(execution).isNotDone();
+
+            disk.isReadOnly = false;
+            waitUntil(() -> replica.feed.getDurableMicros() == 1000 * SECOND && !replica.feed.isRefusing());
+            assertThat(replica.readSuccessfulIds(0)).isEqualTo(listExpectedIds(1, 1000));
+        }
+    }
+
+    @Test
+    void stopEndsTheWaitAndKeepsTheLog() throws Exception {
+        disk.isReadOnly = true;
+        try (TestFeed replica = startFaultyFeed("a")) {
+            CompletableFuture<?> execution = startExecution(replica, 1000);
+            waitUntil(replica.feed::isRefusingRetries);
+            replica.feed.prepareStop();
+            execution.get();
+            replica.feed.captureState();
+
+            disk.isReadOnly = false;
+            long headMicros = replica.feed.getHeadMicros();
+            waitUntil(() -> replica.feed.requestDurability(headMicros));
+            assertThat(replica.feed.requestDurability(1000 * SECOND)).isFalse();
+        }
+    }
+
+    @Test
+    void unreadableIndexIsRebuiltAtTheStartAndLater() throws Exception {
+        writeTwoSegments("a");
+        disk.isUnreadable = name -> name.equals("000000000001.segment.index");
+        disk.isReadOnly = true;
+        try (TestFeed replica = startFaultyFeed("a")) {
+            replica.restoreSnapshot(20);
+            waitForChanges(replica, 20);
+        }
+        disk.isUnreadable = _ -> false;
+        try (TestFeed replica = startFaultyFeed("a")) {
+            replica.restoreSnapshot(20);
+            waitForChanges(replica, 20);
+            disk.isUnreadable = name -> name.endsWith(".index");
+            waitForChanges(replica, 20);
+        }
+    }
+
+    @Test
+    void peerReplacesAnUnreadableSegment() throws Exception {
+        writeTwoSegments("a");
+        disk.isUnreadable = name -> name.equals("000000000001.segment");
+        try (TestFeed replica = startFaultyFeed("a");
+                var peer = new TestFeed(directory.resolve("b"))) {
+            peer.writeSeconds(1, 20);
+            replica.restoreSnapshot(20);
+            replica.feed.setPeers(List.of(peer), 1);
+            waitForChanges(replica, 20);
+        }
+    }
+
+    @Test
+    void temporaryReadErrorLosesNothingWithoutPeers() throws Exception {
+        writeTwoSegments("a");
+        disk.isUnreadable = name -> name.equals("000000000001.segment");
+        try (TestFeed replica = startFaultyFeed("a")) {
+            replica.feed.setPeers(List.of(), 1);
+            replica.restoreSnapshot(20);
+            replica.writeSeconds(21, 30);
+            assertTemporarilyMissing(replica, 0);
+            disk.isUnreadable = _ -> false;
+            waitForChanges(replica, 30);
+
+            disk.isUnreadable = _ -> true;
+            assertTemporarilyMissing(replica, 20);
+            disk.isUnreadable = _ -> false;
+            waitForChanges(replica, 30);
+            assertThat(replica.feed.findOldestCursorMicros()).isZero();
+        }
+    }
+
+    /** The second read follows a round of reports. */
+    private static void assertTemporarilyMissing(TestFeed replica, int second) throws Exception {
+        for (int count = 0; count < 2; count++) {
+            assertThat(catchThrowableOfType(
+                            MissingChangesException.class, () -> replica.feed.readChanges(second * SECOND)))
+                    .matches(MissingChangesException::isTemporary);
+            Thread.sleep(400);
+        }
+    }
+
+    @Test
+    void fullDiskServesItsHistoryAtAStartAndALowerLimitFreesSpace() throws Exception {
+        writeTwoSegments("a");
+        disk.usableBytes = 0;
+        long byteCount;
+        try (TestFeed replica = startFaultyFeed("a")) {
+            replica.restoreSnapshot(20);
+            waitForChanges(replica, 20);
+            byteCount = replica.feed.collectStatistics().diskBytes();
+        }
+        try (var replica = new TestFeed(disk.wrapPath(directory.resolve("a")), byteCount - 1, Duration.ofDays(1))) {
+            waitUntil(() -> FeedStore.listSegmentFiles(directory.resolve("a")).size() == 1);
+            replica.restoreSnapshot(20);
+            assertThat(replica.feed.findOldestCursorMicros()).isEqualTo(10 * SECOND);
+        }
+    }
+
+    @Test
+    void laggardKeepsItsLogWhileTheSourceCannotOpenItsFeed() throws Exception {
+        try (var source = new TestFeed(Files.createFile(directory.resolve("a")));
+                var laggard = new TestFeed(directory.resolve("b"))) {
+            source.restoreSnapshot(50);
+            waitUntil(() -> source.feed.getWriteFailure() != null);
+            laggard.feed.setPeers(List.of(source), 2);
+            laggard.feed.requestDurability(50 * SECOND);
+            Thread.sleep(600);
+            assertThat(laggard.feed.requestDurability(50 * SECOND)).isFalse();
+        }
+    }
+
+    @Test
+    void fullDisksRefuseCommandsAndWriteWhatTheLogWaitsFor() throws Exception {
+        disk.usableBytes = RESERVED_BYTES - 1;
+        try (TestFeed replica = startFaultyFeed("a");
+                TestFeed fullPeer = startFaultyFeed("b");
+                var peer = new TestFeed(directory.resolve("c"))) {
+            replica.feed.setPeers(List.of(fullPeer, peer), 2);
+            for (TestFeed each : List.of(replica, fullPeer, peer)) {
+                each.executeSeconds(1, 3);
+            }
+            waitUntil(() -> replica.feed.isRefusing() && replica.feed.requestDurability(3 * SECOND));
+            assertThat(replica.feed.getWriteFailure()).contains("less than 1024 MiB free");
+
+            disk.usableBytes = FaultyDisk.TOTAL_BYTES;
+            waitUntil(() -> !replica.feed.isRefusing() && replica.feed.getWriteFailure() == null);
+        }
+    }
+
+    @Test
+    void oneFullDiskNeitherRefusesCommandsNorUsesItsReserve() throws Exception {
+        disk.usableBytes = RESERVED_BYTES - 1;
+        try (TestFeed replica = startFaultyFeed("a");
+                var peer = new TestFeed(directory.resolve("b"));
+                var otherPeer = new TestFeed(directory.resolve("c"))) {
+            peer.writeSeconds(1, 30);
+            otherPeer.writeSeconds(1, 30);
+            replica.feed.setPeers(List.of(peer, otherPeer), 2);
+            waitUntil(() -> replica.feed.getDurableMicros() >= 30 * SECOND);
+            replica.executeSeconds(1, 30);
+            Thread.sleep(4_000);
+            assertThat(replica.feed.isRefusing()).isFalse();
+            assertThat(replica.feed.collectStatistics().diskBytes()).isZero();
+        }
+    }
+
+    @Test
+    void hungDiskIsReportedAndFailsOnlyTheReadsThatNeedIt() throws Exception {
+        try (TestFeed replica = startFaultyFeed("a")) {
+            replica.writeSeconds(1, 10);
+            disk.isHung = true;
+            replica.executeSeconds(11, 12);
+            assertTemporarilyMissing(replica, 0);
+            assertThat(replica.readSuccessfulIds(10 * SECOND)).isEqualTo(listExpectedIds(11, 12));
+            waitUntil(() -> replica.feed.getWriteFailure() != null);
+
+            disk.isHung = false;
+            waitUntil(() -> replica.feed.getWriteFailure() == null);
+            waitForChanges(replica, 12);
+        }
+    }
+
+    @Test
+    void replicaKeepsItsLogForChangesThatAPeerHasLostWithItsFeedDisk() throws Exception {
+        disk.isReadOnly = true;
+        try (TestFeed replica = startFaultyFeed("a");
+                var peer = new TestFeed(directory.resolve("b"))) {
+            replica.executeSeconds(1, 10);
+            peer.waitUntilOpen();
+            peer.restoreSnapshot(10);
+            replica.feed.setPeers(List.of(peer), 2);
+            Thread.sleep(600);
+            assertThat(replica.feed.requestDurability(10 * SECOND)).isFalse();
+        }
+    }
+}
