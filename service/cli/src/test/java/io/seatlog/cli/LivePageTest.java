@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import io.seatlog.client.CatalogClient;
+import io.seatlog.server.Release;
 import java.awt.image.BufferedImage;
 import java.io.File;
 import java.net.InetAddress;
@@ -59,6 +60,7 @@ class LivePageTest {
                 "--disable-component-update",
                 "--disable-sync",
                 "--no-first-run",
+                "--ignore-certificate-errors",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE " + uri.getHost(),
                 "--user-data-dir=" + directory.resolve("profile"),
                 "--window-size=1280,800",
@@ -86,8 +88,8 @@ class LivePageTest {
 
     /** Reloads, because the page shows a state that is up to a second old, and no rate for the second in which it starts. */
     private String waitForPage(URI uri, String... expectedTexts) throws Exception {
-        Predicate<String> isComplete = document ->
-                Arrays.stream(expectedTexts).allMatch(document::contains) && !document.contains("id=\"throughput\">–");
+        Predicate<String> isComplete = document -> Arrays.stream(expectedTexts).allMatch(document::contains)
+                && (!document.contains("id=\"throughput\">–") || document.contains("refuses all commands"));
         String document = loadPage(uri, 1500);
         for (int loadCount = 1; loadCount < MAX_LOAD_COUNT && !isComplete.test(document); loadCount++) {
             document = loadPage(uri, 1500);
@@ -121,6 +123,54 @@ class LivePageTest {
                 responses.push(Response.json({error: "upstream timeout"}, {status: 504}));
                 window.fetch = async () => responses.shift() ?? new Promise(() => {});
                 </script>""";
+        assertThat(loadPageWithScript(fetchScript, 3800))
+                .contains("id=\"free-count\">4<", ">This replica does not answer<", ">Unknown<", ">&lt;i&gt;<")
+                .doesNotContain(">Reachable<", ">Serving<", "id=\"throughput\">14<", "9 ms old")
+                .containsPattern("as of [2-9][.\\d]* s ago");
+    }
+
+    @Test
+    void keepsShowingAReaderThatHasFallenSilent() throws Exception {
+        assumeTrue(CHROMIUM.isPresent(), "chromium is not on the PATH");
+        String fetchScript = """
+                <script>
+                const readers = [{name: "edge", address: "r:1", state: "SERVING"}];
+                const headers = {"seatlog-response": "1", "seatlog-staleness-ms": "100"};
+                window.fetch = async ({pathname}) => Response.json({
+                  "/v1/overview": {name: "a", state: "SERVING", seatCount: 4, events: [{eventId: "7"}], regions: [], samples: []},
+                  "/v1/events/7": {eventId: 7, state: "OPEN", sections: [{capacity: 9000, sold: 8999, held: 0, blocked: 1, free: 0}]},
+                }[pathname] ?? {readers: readers.splice(0)}, {headers});
+                </script>""";
+
+        assertThat(loadPageWithScript(fetchScript, 2800))
+                .containsSubsequence(">edge<", ">Unreachable<")
+                .contains(">A reader does not serve<", "&gt;99.9% of 9,000 sold<", "id=\"blocked-count\">1<");
+    }
+
+    @Test
+    void saysOverTlsThatCommandsAreRefusedWithoutAQuorum() throws Exception {
+        assumeTrue(CHROMIUM.isPresent(), "chromium is not on the PATH");
+        try (var deployment = TestDeployment.createWithTls(directory.resolve("cluster"))) {
+            deployment.initializeReplicas();
+            deployment.startReplicas();
+            String token = Files.readString(deployment.directory.resolve("security/client-token"))
+                    .strip();
+            var uri = URI.create("https://user:%s@127.0.0.1:%d/?event=99"
+                    .formatted(token, deployment.config.getReplica("sydney").httpPort()));
+            waitForPage(uri, ">Live<", ">This replica has no such event.<");
+
+            deployment.stopReplica("tokyo");
+            deployment.stopReplica("frankfurt");
+            while (!CliResult.runCommand("status", "--config", deployment.configFile)
+                    .output()
+                    .contains("NO_QUORUM")) {
+                Thread.sleep(100);
+            }
+            waitForPage(uri, ">No quorum: this replica refuses all commands<");
+        }
+    }
+
+    private String loadPageWithScript(String fetchScript, int virtualMillis) throws Exception {
         var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
             String path = exchange.getRequestURI().getPath();
@@ -137,11 +187,8 @@ class LivePageTest {
         });
         server.start();
         try {
-            assertThat(loadPage(
-                            URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/index.html"), 3800))
-                    .contains("id=\"free-count\">4<", ">This replica does not answer<", ">Unknown<", ">&lt;i&gt;<")
-                    .doesNotContain(">Reachable<", ">Serving<", "id=\"throughput\">14<", "9 ms old")
-                    .containsPattern("as of [2-9][.\\d]* s ago");
+            return loadPage(
+                    URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/index.html"), virtualMillis);
         } finally {
             server.stop(0);
         }
@@ -163,7 +210,7 @@ class LivePageTest {
                     "id=\"held-count\">20<",
                     "id=\"free-count\">40<",
                     ">Live<",
-                    "epoch 1 · cluster version 1<",
+                    "epoch 1 · cluster version " + Release.getMaxClusterVersion() + "<",
                     ">member 0 · " + cluster.createUri("/").getAuthority() + "<",
                     ">Serving<",
                     ">Reachable<",

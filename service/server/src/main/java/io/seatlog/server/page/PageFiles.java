@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 /** The static files of the live page. */
 public final class PageFiles {
     private static final List<String> SCRIPTS =
-            List.of("main.js", "chart.js", "regions.js", "events.js", "stadium.js", "format.js");
+            List.of("main.js", "chart.js", "regions.js", "events.js", "stadium.js", "shares.js", "format.js");
     private static final Map<String, String> HEADERS = Map.of(
             "content-security-policy", "default-src 'self'; frame-ancestors 'none'; form-action 'self'",
             "x-content-type-options", "nosniff");

@@ -1,4 +1,4 @@
-// The list of the busiest events. A row keeps its element, so that an update interrupts no click and no focus.
+// The list of the busiest events. An event keeps its element, so that an update interrupts no click and no focus.
 
 import { cloneTemplate, formatCompact, formatCount, formatPercent, formatState } from "./format.js";
 
@@ -13,16 +13,26 @@ function renderRow(row, { eventId, commandsPerSecond, state, sections = [] }, se
   row.querySelector(".rate").textContent = commandsPerSecond ? `${formatCompact(commandsPerSecond)}/s` : "";
   row.querySelector(".sold").style.width = `${100 * getShare("sold")}%`;
   row.querySelector(".held").style.width = `${100 * getShare("held")}%`;
-  const sales = capacity ? ` · ${formatPercent(getShare("sold"))} of ${formatCount(capacity)} sold` : "";
+  const hasCounts = capacity && state !== "ARCHIVED";
+  const sales = hasCounts ? ` · ${formatPercent(getShare("sold"))} of ${formatCount(capacity)} sold` : "";
   row.querySelector("small").textContent = formatState(state) + sales;
 }
 
 export function renderEvents(events, selectedId) {
   const list = document.getElementById("events");
-  events.forEach((event, index) =>
-    renderRow(list.children[index] ?? list.appendChild(cloneTemplate("event-template")), event, selectedId),
-  );
-  [...list.children].slice(events.length).forEach((row) => row.remove());
+  const unusedRows = new Map([...list.children].map((row) => [row.dataset.eventId, row]));
+  events.forEach((event, index) => {
+    const row = unusedRows.get(event.eventId) ?? list.appendChild(cloneTemplate("event-template"));
+    unusedRows.delete(event.eventId);
+    row.dataset.eventId = event.eventId;
+    // Moving the element would take its focus.
+    row.style.order = index;
+    renderRow(row, event, selectedId);
+  });
+  for (const row of unusedRows.values()) {
+    row.querySelector(".rate").textContent = "";
+    if (!row.contains(document.activeElement)) row.remove();
+  }
   document.getElementById("events-caption").textContent = events.length
     ? "Rates are from a sample."
     : "No event has had a command since this replica started.";

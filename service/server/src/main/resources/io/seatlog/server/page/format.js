@@ -4,7 +4,13 @@ const REGION_COLORS = ["#4cc9f0", "#5b8cff", "#b892ff", "#3ddc97", "#f4a261", "#
 
 export const formatCount = new Intl.NumberFormat("en-US").format;
 export const formatCompact = new Intl.NumberFormat("en-US", { notation: "compact", maximumFractionDigits: 1 }).format;
-export const formatPercent = new Intl.NumberFormat("en-US", { style: "percent", maximumFractionDigits: 1 }).format;
+const PERCENT_FORMAT = new Intl.NumberFormat("en-US", { style: "percent", maximumFractionDigits: 1 });
+
+/** Only none is 0%, and only all is 100%. */
+export function formatPercent(share) {
+  if (share > 0 && share < 0.001) return "<0.1%";
+  return share > 0.999 && share < 1 ? ">99.9%" : PERCENT_FORMAT.format(share);
+}
 
 export function formatMillis(millis) {
   return millis < 1000 ? `${millis} ms` : `${formatCompact(millis / 1000)} s`;

@@ -2,9 +2,18 @@
 
 import { drawChart } from "./chart.js";
 import { renderEvents } from "./events.js";
-import { formatCompact, formatCount, formatMillis, formatPercent, getRegionColor, getThemeColor } from "./format.js";
+import {
+  formatCompact,
+  formatCount,
+  formatMillis,
+  formatPercent,
+  formatState,
+  getRegionColor,
+  getThemeColor,
+} from "./format.js";
 import { renderReaders, renderRegions } from "./regions.js";
-import { describeDots, drawStadium, summarizeSeats, summarizeSections } from "./stadium.js";
+import { drawShares, summarizeSections } from "./shares.js";
+import { describeDots, drawStadium, summarizeSeats } from "./stadium.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10_000;
@@ -12,10 +21,13 @@ const MAX_SEATS_PER_REQUEST = 8_000_000;
 const MAX_NORMAL_STALENESS_MS = 3000;
 const MAX_RESPONSE_DELAY_MS = 1500;
 const STATUS_INTERVAL_MS = 500;
+// A reader that was removed on purpose looks like a dead one.
+const SILENT_READER_RETENTION_MS = 600_000;
 
 const getElement = (id) => document.getElementById(id);
 // Empty for the numbered seats. Without the parameter, it becomes the first event that is the busiest.
 let eventId = new URLSearchParams(location.search).get("event");
+let isScrollDue = eventId !== null;
 let overview = null;
 let seats = null;
 let readers = [];
@@ -31,7 +43,7 @@ function setText(id, value, format = String) {
 function setConnection(label, healthClass) {
   setText("connection", label);
   getElement("connection").className = `badge ${healthClass}`;
-  document.body.classList.toggle("disconnected", healthClass === "bad");
+  document.body.classList.toggle("disconnected", !isAnswering);
 }
 
 async function fetchPath(path) {
@@ -68,7 +80,8 @@ async function fetchEvent() {
   const response = await fetchPath(`v1/events/${encodeURIComponent(eventId)}`);
   const event = await response.json();
   setText("seats-title", `Event ${event.eventId}: ${event.state.toLowerCase()}`);
-  return { ...summarizeSections(event.sections), asOfMs: computeAsOfMs(requestMs, response) };
+  const counts = event.state === "ARCHIVED" ? { isArchived: true } : summarizeSections(event.sections);
+  return { ...counts, asOfMs: computeAsOfMs(requestMs, response) };
 }
 
 function computeAsOfMs(requestMs, response) {
@@ -113,25 +126,42 @@ function renderOverview() {
 }
 
 function renderSeats() {
-  setText("sold-count", seats.soldCount, formatCount);
-  setText("held-count", seats.heldCount, formatCount);
-  setText("free-count", seats.freeCount, formatCount);
-  setText("stadium-caption", describeDots(seats));
-  drawStadium(getElement("stadium"), seats);
+  for (const state of ["sold", "held", "blocked", "free"]) {
+    setText(`${state}-count`, seats?.[`${state}Count`], formatCount);
+  }
+  getElement("blocked").hidden = !eventId;
+  getElement("stadium").hidden = !seats?.seatCount;
+  if (!seats) {
+    setText("seats-title", `Event ${eventId}`);
+    setText("staleness", "");
+    setText("stadium-caption", "This replica has no such event.");
+  } else if (eventId) {
+    setText("stadium-caption", seats.isArchived ? "An archived event has no counts; the feed has its sales." : "");
+    if (seats.seatCount) drawShares(getElement("stadium"), seats);
+  } else {
+    setText("stadium-caption", describeDots(seats));
+    drawStadium(getElement("stadium"), seats);
+  }
+}
+
+/** Returns the label and the style class of the most serious condition, or null before the first answers. */
+function describeStatus(stalenessMs) {
+  if (!isAnswering) return [overviewError?.status ? overviewError.message : "This replica does not answer", "bad"];
+  if (!overview) return null;
+  if (overview.state === "OVERLOADED") return ["Overloaded: commands are being refused", "warning"];
+  if (overview.state !== "SERVING") return [`${formatState(overview.state)}: this replica refuses all commands`, "bad"];
+  if (seatsError) return [seatsError.status ? seatsError.message : "The seat map did not arrive", "warning"];
+  if (stalenessMs > MAX_NORMAL_STALENESS_MS) return ["The seats are out of date", "warning"];
+  if (readers.some((reader) => reader.state !== "SERVING")) return ["A reader does not serve", "warning"];
+  return ["Live", "good"];
 }
 
 /** Also runs on a timer, so that the seats age while no response arrives. */
 function renderStatus() {
   const stalenessMs = seats && Date.now() - seats.asOfMs;
   if (seats) setText("staleness", `as of ${formatMillis(stalenessMs)} ago`);
-  if (!isAnswering) {
-    setConnection(overviewError?.status ? overviewError.message : "This replica does not answer", "bad");
-  } else if (seatsError) {
-    setConnection(seatsError.status ? seatsError.message : "The seat map did not arrive", "warning");
-  } else if (seats) {
-    const isStale = stalenessMs > MAX_NORMAL_STALENESS_MS;
-    setConnection(isStale ? "The seats are out of date" : "Live", isStale ? "warning" : "good");
-  }
+  const status = describeStatus(stalenessMs);
+  if (status) setConnection(...status);
 }
 
 function setAnswering(value) {
@@ -161,7 +191,12 @@ async function refreshSeats() {
     seatsError = null;
     renderSeats();
   } catch (error) {
-    seatsError = error;
+    const isUnknownEvent = error.status === 404 || error.status === 400;
+    seatsError = isUnknownEvent ? null : error;
+    if (isUnknownEvent) {
+      seats = null;
+      renderSeats();
+    }
   }
   renderStatus();
 }
@@ -174,11 +209,19 @@ async function refreshEvents() {
       (error) => (error.status === 404 ? [] : [{ ...event, state: "UNKNOWN" }]),
     );
   renderEvents((await Promise.all(overview.events.map(fetchCounts))).flat(), eventId);
+  // On a narrow screen, the list has just moved the chosen event down.
+  if (isScrollDue) getElement("seats").scrollIntoView({ block: "nearest" });
+  isScrollDue = false;
 }
 
 async function refreshReaders() {
   try {
-    ({ readers } = await (await fetchPath("v1/readers")).json());
+    const current = (await (await fetchPath("v1/readers")).json()).readers;
+    const silent = readers
+      .filter(({ seenMs }) => Date.now() - seenMs < SILENT_READER_RETENTION_MS)
+      .filter(({ name }) => !current.some((reader) => reader.name === name))
+      .map(({ name, address, seenMs }) => ({ name, address, seenMs, state: "UNREACHABLE" }));
+    readers = [...current.map((reader) => ({ ...reader, seenMs: Date.now() })), ...silent];
     areReadersCurrent = true;
   } catch {
     areReadersCurrent = false;

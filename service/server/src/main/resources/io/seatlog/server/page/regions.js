@@ -8,13 +8,14 @@ const UNKNOWN_HEALTH = ["Unknown", "warning"];
 function describeHealth(overview, region) {
   if (region.name !== overview.name) {
     if (region.suspected === null) return UNKNOWN_HEALTH;
-    return region.suspected ? ["Unreachable", "bad"] : ["Reachable", "good"];
+    // A peer that answers can still be starting.
+    return region.suspected ? ["Unreachable", "bad"] : ["Reachable", "neutral"];
   }
   return describeState(overview.state);
 }
 
 function describeState(state) {
-  return [formatState(state), { SERVING: "good", NO_QUORUM: "bad" }[state] ?? "warning"];
+  return [formatState(state), { SERVING: "good", NO_QUORUM: "bad", UNREACHABLE: "bad" }[state] ?? "warning"];
 }
 
 function setBadge(card, [label, healthClass]) {

@@ -11,7 +11,6 @@ const HALF_STRAIGHT = 0.42;
 const FREE = 0;
 const HELD = 1;
 const SOLD = 2;
-const BLOCKED = 3;
 
 /** Returns evenly spaced fractions of a side with this length, leaving an aisle between its sectors. */
 function spreadDots(length, sectorCount, spacing) {
@@ -56,26 +55,11 @@ function layOutDots(seatCount) {
 /** Counts all seats of states, which has 2 bits per seat, and picks evenly spaced ones for the dots. */
 export function summarizeSeats(states, seatCount) {
   const getState = (seat) => (states[seat >> 2] >> (2 * (seat & 3))) & 3;
-  const counts = [0, 0, 0, 0];
+  const counts = [0, 0, 0];
   for (let seat = 0; seat < seatCount; seat++) {
     counts[getState(seat)]++;
   }
   return createSummary(seatCount, counts, getState);
-}
-
-/** Like summarizeSeats, from an event's counts: within a section, the sold seats come first, then the held ones. */
-export function summarizeSections(sections) {
-  const counts = [0, 0, 0, 0];
-  const runs = [];
-  let seatCount = 0;
-  for (const { sold, held, blocked, free } of sections) {
-    for (const [state, count] of [[SOLD, sold], [HELD, held], [BLOCKED, blocked], [FREE, free]]) {
-      counts[state] += count;
-      seatCount += count;
-      runs.push({ state, end: seatCount });
-    }
-  }
-  return { ...createSummary(seatCount, counts, (seat) => runs.find((run) => seat < run.end).state), isGrouped: true };
 }
 
 function createSummary(seatCount, counts, getState) {
@@ -87,15 +71,15 @@ function createSummary(seatCount, counts, getState) {
   return { seatCount, spacing, dots, freeCount: counts[FREE], heldCount: counts[HELD], soldCount: counts[SOLD] };
 }
 
-export function describeDots({ seatCount, dots, isGrouped }) {
+export function describeDots({ seatCount, dots }) {
   const scale = seatCount === dots.length ? "Every seat" : `A sample of ${formatCount(dots.length)} seats`;
-  return `${scale}, ${isGrouped ? "by section and state" : "in order"} from the innermost row outwards.`;
+  return `${scale}, in order from the innermost row outwards.`;
 }
 
 export function drawStadium(canvas, summary) {
   const { context, width, height } = prepareCanvas(canvas);
   const scale = Math.min(height / 2, width / 2 / (1 + HALF_STRAIGHT));
-  const colors = ["free", "held", "sold", "muted"].map(getThemeColor);
+  const colors = ["free", "held", "sold"].map(getThemeColor);
   context.translate(width / 2, height / 2);
   for (const { position, state } of summary.dots) {
     context.fillStyle = colors[state];
