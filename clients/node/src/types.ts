@@ -232,7 +232,7 @@ export interface OwnershipQuery {
 
 /** From `requestId` on, the fields describe the last command that changed the seat. */
 export interface Ownership {
-  readonly state: SeatState;
+  readonly state: SeatState | "BLOCKED";
   readonly owner?: Id;
   readonly atMs: number;
   readonly requestId?: string;

@@ -223,7 +223,7 @@ class CartPage(StaleAnswer):
 class Ownership:
     """From request_id on, the fields describe the last command that changed the seat."""
 
-    state: SeatState
+    state: SeatState | Literal["BLOCKED"]
     owner: int | None = None
     at_ms: int
     request_id: str | None = None

@@ -285,7 +285,7 @@ paths:
       parameters:
         - {name: owner, in: path, required: true, example: 42, schema: {$ref: "#/components/schemas/Id"}}
         - {name: after, in: query, description: "The nextAfter of the previous page.", schema: {$ref: "#/components/schemas/Id"}}
-        - {name: limit, in: query, description: "1 to 1,000. Default: 100.", schema: {type: integer}}
+        - {name: limit, in: query, description: "1 to 1,000. Default: 100.", schema: {type: integer, maximum: 1000}}
         - $ref: "#/components/parameters/maxStalenessMs"
       responses:
         "200":
@@ -450,9 +450,9 @@ paths:
         - {name: section, in: query, description: "The section of seat in the one event.", schema: {type: integer}}
         - {name: seat, in: query, explode: false, description: "Only these seats.", schema: {type: array, items: {type: integer}}}
         - {name: failed, in: query, description: "Which failed commands to include. Default: none.", schema: {enum: [none, recent, all]}}
-        - {name: expiriesMaxTtlMs, in: query, description: "Also list each hold that expires, with the operation expire. At least the longest TTL in use. While the replica looks for the open holds, pages are empty and have hasMore.", schema: {type: integer, minimum: 1, maximum: 86400000}}
-        - {name: limit, in: query, description: "1 to 10,000. Default: 1,000.", schema: {type: integer}}
-        - {name: waitMs, in: query, description: "For how long to wait for a first change, at most 20,000.", schema: {type: integer}}
+        - {name: expiriesMaxTtlMs, in: query, description: "Also list each hold that expires, with the operation expire. At least the longest TTL in use. While the replica looks for the open holds, pages are empty and have hasMore.", schema: {type: integer, minimum: 1, maximum: 31622400000}}
+        - {name: limit, in: query, description: "1 to 10,000. Default: 1,000.", schema: {type: integer, maximum: 10000}}
+        - {name: waitMs, in: query, description: "For how long to wait for a first change, at most 20,000.", schema: {type: integer, maximum: 20000}}
       responses:
         "200":
           description: OK
@@ -463,7 +463,7 @@ paths:
   /v1/ownership:
     get:
       operationId: getOwnership
-      summary: Read who had a seat at a time. 410 if this replica no longer retains that.
+      summary: Read who had a seat at a time. 404 if the event had no such seat, and 410 if this replica no longer retains that.
       security: [token: [feed]]
       parameters:
         - {name: event, in: query, description: "Omit it for a numbered seat.", schema: {$ref: "#/components/schemas/Id"}}
@@ -664,8 +664,8 @@ components:
         state: {enum: [OPEN, CLOSED]}
         opensAtMs: {$ref: "#/components/schemas/TimeMs"}
         limitGroup: {$ref: "#/components/schemas/Id"}
-        ticketLimit: {type: integer}
-        maxCarts: {type: integer}
+        ticketLimit: {type: integer, maximum: 100000}
+        maxCarts: {type: integer, maximum: 20000000}
         sections: {type: array, items: {$ref: "#/components/schemas/SectionLayout"}}
     OpenEvent:
       x-proto-message: CatalogRequest.OpenEvent
@@ -720,7 +720,7 @@ components:
       properties:
         requestId: {$ref: "#/components/schemas/RequestId"}
         owner: {$ref: "#/components/schemas/Id"}
-        ttlMs: {type: integer, minimum: 1, maximum: 86400000}
+        ttlMs: {type: integer, minimum: 1, maximum: 31622400000}
         channel: {type: string}
         notAfterMs: {$ref: "#/components/schemas/TimeMs"}
         items: {type: array, items: {$ref: "#/components/schemas/CartItem"}}
@@ -742,7 +742,7 @@ components:
         owner: {$ref: "#/components/schemas/Id"}
         events: {$ref: "#/components/schemas/CartEvents"}
         version: {$ref: "#/components/schemas/Version"}
-        ttlMs: {type: integer, minimum: 1, maximum: 86400000}
+        ttlMs: {type: integer, minimum: 1, maximum: 31622400000}
     Transfer:
       x-proto-message: CatalogRequest.Transfer
       type: object
@@ -882,7 +882,7 @@ components:
       type: object
       required: [state, atMs]
       properties:
-        state: {enum: [FREE, HELD, SOLD]}
+        state: {enum: [FREE, HELD, SOLD, BLOCKED]}
         owner: {$ref: "#/components/schemas/Id"}
         atMs: {$ref: "#/components/schemas/TimeMs"}
         requestId: {$ref: "#/components/schemas/RequestId"}

@@ -43,7 +43,7 @@ public enum CatalogStatus {
     SECTION_NOT_FOUND,
     /** An item names seats beyond its section's capacity, or {@code firstSeat} in general admission. */
     SEAT_NOT_FOUND,
-    /** An unblock of seats that are not blocked for the channel, or of more general admission than it has free. */
+    /** An unblock of seats that are not blocked for the channel, or of more general admission than is. */
     NOT_BLOCKED,
     TOO_MANY_CHANNELS,
     /** The event does not fit the catalog's capacity. */

@@ -14,6 +14,9 @@ public final class SeatCommands {
     /** The largest TTL. It keeps every expiry within the 60 bits that a result has for it. */
     public static final long MAX_TTL_MILLIS = (1L << 56) - 1;
 
+    /** The longest TTL that the server's APIs accept. */
+    public static final long MAX_API_TTL_MILLIS = 24 * 3_600_000L;
+
     static final int OPERATION_BITS = 3;
 
     private SeatCommands() {}

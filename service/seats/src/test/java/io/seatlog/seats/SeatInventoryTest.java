@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeatInventoryTest {
     private static final StoredSeat FREE_SEAT = new StoredSeat(SeatState.FREE, 0, 0);
@@ -38,6 +39,16 @@ class SeatInventoryTest {
         assertThat(LongStream.of(2, 1, 3, 1).mapToObj(owner -> runCommand(1, PURCHASE, owner, 999)))
                 .containsExactly(SeatStatus.NOT_HELD, SeatStatus.OK, SeatStatus.NOT_HELD, SeatStatus.ALREADY_PURCHASED);
         assertThat(runCommand(1_000_000, HOLD, 2, 999)).isEqualTo(SeatStatus.SEAT_UNAVAILABLE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/late-commands-without-identity.md", withExceptions = AssertionError.class)
+    void lateReleaseLeavesTheOwnersNewerHold() {
+        runCommand(0, HOLD, 1, 7);
+        runCommand(1, SeatOperation.RELEASE, 1, 7);
+        runCommand(2, HOLD, 1, 7);
+
+        assertThat(runCommand(3, SeatOperation.RELEASE, 1, 7)).isEqualTo(SeatStatus.NOT_HELD);
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -211,6 +212,56 @@ class OpenApiTest {
                                 operation.definition().get("operationId").asString(), "OK"));
             }
         }
+    }
+
+    @Test
+    void acceptsEachMaximumAndRejectsTheNextValue(@TempDir Path ownDirectory) throws Exception {
+        List<String> checkedNames = new ArrayList<>();
+        try (var ownReplica = new SingleReplica(ownDirectory, false)) {
+            for (Operation operation : listOperations()) {
+                Map<String, JsonNode> schemas = new HashMap<>();
+                operation
+                        .parameters()
+                        .forEach(parameter -> schemas.put(parameter.get("name").asString(), parameter.get("schema")));
+                resolveReference(operation.getBody().path("schema"))
+                        .path("properties")
+                        .forEachEntry(schemas::put);
+                schemas.values().removeIf(schema -> !schema.has("maximum"));
+                for (var field : schemas.entrySet()) {
+                    long maximum = field.getValue().get("maximum").asLong();
+                    checkedNames.add(field.getKey());
+                    assertThat(sendValue(ownReplica, operation, field.getKey(), maximum)
+                                    .statusCode())
+                            .as("%s of %s", field, operation.path())
+                            .isEqualTo(200);
+                    assertThat(sendValue(ownReplica, operation, field.getKey(), maximum + 1))
+                            .as("%s of %s", field, operation.path())
+                            .matches(response -> response.statusCode() == 400
+                                    && response.body().contains(field.getKey()));
+                }
+            }
+        }
+        assertThat(checkedNames).contains("ttlMs", "expiriesMaxTtlMs", "limit");
+    }
+
+    /** Sends the operation's example with one other query parameter or field. */
+    private static HttpResponse<String> sendValue(SingleReplica target, Operation operation, String name, long value)
+            throws Exception {
+        String path = formatExampleTarget(operation);
+        String body = "";
+        if (operation.getBody().has("example")) {
+            body = ((ObjectNode) operation.getBody().get("example").deepCopy())
+                    .put("requestId", FrontEndFixture.createRequestId())
+                    .put(name, value)
+                    .toString();
+        } else {
+            path += (path.contains("?") ? "&" : "?") + name + "=" + value;
+        }
+        HttpResponse<String> response;
+        do {
+            response = target.sendRequest(operation.method(), path, "", body);
+        } while (Set.of(429, 503, 504).contains(response.statusCode()));
+        return response;
     }
 
     private static String formatExampleTarget(Operation operation) {

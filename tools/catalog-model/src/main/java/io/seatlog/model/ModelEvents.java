@@ -102,7 +102,7 @@ final class ModelEvents {
         event.version++;
     }
 
-    private static void changeBlock(ChannelCommand command, ModelEvent event) {
+    private void changeBlock(ChannelCommand command, ModelEvent event) {
         boolean isBlock = command instanceof Block;
         if (isBlock
                 && !event.channels.contains(command.channel())
@@ -111,25 +111,31 @@ final class ModelEvents {
         }
         String source = isBlock ? "" : command.channel();
         String target = isBlock ? command.channel() : "";
+        Map<Integer, Integer> countsBySection = new HashMap<>();
         for (int index = 0; index < command.items().size(); index++) {
             Item item = command.items().get(index);
             CatalogStatus status = event.checkPosition(item, true);
-            if (status == CatalogStatus.OK && !canMove(event.sections.get(item.section()), item, source)) {
+            int sectionCount = countsBySection.merge(item.section(), item.count(), Integer::sum);
+            if (status == CatalogStatus.OK
+                    && !canMove(event.sections.get(item.section()), item, sectionCount, source)) {
                 status = isBlock ? CatalogStatus.SEAT_UNAVAILABLE : CatalogStatus.NOT_BLOCKED;
             }
             if (status != CatalogStatus.OK) {
-                for (Item moved : command.items().subList(0, index)) {
-                    event.sections.get(moved.section()).moveToChannel(moved, target, source);
-                }
                 throw new Rejection(status, item, index);
             }
-            event.sections.get(item.section()).moveToChannel(item, source, target);
         }
+        command.items().forEach(item -> event.sections.get(item.section()).moveToChannel(item, source, target));
         event.channels.add(command.channel());
     }
 
-    private static boolean canMove(ModelSection section, Item item, String source) {
-        return (source.isEmpty() || section.isGeneral())
+    private boolean canMove(ModelSection section, Item item, int sectionCount, String source) {
+        if (section.isGeneral()) {
+            return sectionCount
+                    <= (source.isEmpty() || isFirstVersion
+                            ? section.getFreeQuantity(source)
+                            : section.getQuota(source));
+        }
+        return source.isEmpty()
                 ? section.isFree(item, source)
                 : IntStream.range(item.firstSeat(), item.firstSeat() + item.count())
                         .allMatch(seat -> section.getChannel(seat).equals(source));

@@ -14,6 +14,11 @@ final class ModelSection {
     private final BitSet freeGeneralSaleSeats = new BitSet();
     private final Map<String, BitSet> freeSeats = new HashMap<>();
     private final Map<String, Integer> freeQuantities = new HashMap<>();
+
+    /** The blocked general admission of each channel, and how much the channel has taken beyond that. */
+    private final Map<String, Integer> quotas = new HashMap<>();
+
+    private final Map<String, Integer> unblockedQuantities = new HashMap<>();
     private final Map<Integer, String> channelsBySeat = new HashMap<>();
 
     ModelSection(Section layout) {
@@ -49,9 +54,17 @@ final class ModelSection {
                 + freeQuantities.values().stream().mapToInt(count -> count).sum();
     }
 
+    int getFreeQuantity(String channel) {
+        return freeQuantities.getOrDefault(channel, 0);
+    }
+
+    int getQuota(String channel) {
+        return quotas.getOrDefault(channel, 0);
+    }
+
     boolean isFree(Item item, String channel) {
         return isGeneral()
-                ? freeQuantities.getOrDefault(channel, 0) >= item.count()
+                ? getFreeQuantity(channel) >= item.count()
                 : getFreeSeats(channel).nextClearBit(item.firstSeat()) >= item.firstSeat() + item.count();
     }
 
@@ -71,7 +84,17 @@ final class ModelSection {
     /** @param channel matters only for general admission: a seat returns to the channel that has it now */
     void setFree(Item item, String channel, boolean isFree) {
         if (isGeneral()) {
-            freeQuantities.merge(channel, isFree ? item.count() : -item.count(), Integer::sum);
+            // What was unblocked while it was taken returns to general sale, and an exchange that keeps it takes it
+            // from there.
+            int publicCount = channel.isEmpty()
+                    ? 0
+                    : isFree
+                            ? Math.min(item.count(), unblockedQuantities.getOrDefault(channel, 0))
+                            : Math.max(0, item.count() - getFreeQuantity(channel));
+            int sign = isFree ? 1 : -1;
+            unblockedQuantities.merge(channel, -sign * publicCount, Integer::sum);
+            freeQuantities.merge("", sign * publicCount, Integer::sum);
+            freeQuantities.merge(channel, sign * (item.count() - publicCount), Integer::sum);
             return;
         }
         if (channelsBySeat.isEmpty()) {
@@ -85,8 +108,16 @@ final class ModelSection {
 
     void moveToChannel(Item item, String source, String target) {
         if (isGeneral()) {
-            setFree(item, source, false);
-            setFree(item, target, true);
+            int freeCount = Math.min(item.count(), getFreeQuantity(source));
+            freeQuantities.merge(source, -freeCount, Integer::sum);
+            freeQuantities.merge(target, freeCount, Integer::sum);
+            if (source.isEmpty()) {
+                quotas.merge(target, item.count() + unblockedQuantities.getOrDefault(target, 0), Integer::sum);
+                unblockedQuantities.remove(target);
+            } else {
+                quotas.merge(source, -item.count(), Integer::sum);
+                unblockedQuantities.merge(source, item.count() - freeCount, Integer::sum);
+            }
             return;
         }
         for (int seat = item.firstSeat(); seat < item.firstSeat() + item.count(); seat++) {

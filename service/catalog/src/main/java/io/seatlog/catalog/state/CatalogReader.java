@@ -8,7 +8,9 @@ import io.seatlog.catalog.CatalogView.SectionSummary;
 import io.seatlog.catalog.Item;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Builds the answers of stale reads. It changes nothing, so it subtracts the holds that no command has reclaimed yet. */
 final class CatalogReader {
@@ -82,6 +84,7 @@ final class CatalogReader {
         EventLayout layout = seats.layout;
         int[] expiredCounts = new int[end - start];
         int[] expiredBlockedCounts = new int[end - start];
+        Map<Integer, int[]> expiredCountsByPool = new HashMap<>();
         for (long item : expiries.items) {
             int offset = PackedItem.getOffset(item);
             int count = PackedItem.getCount(item);
@@ -90,9 +93,16 @@ final class CatalogReader {
                 continue;
             }
             expiredCounts[section - start] += count;
-            expiredBlockedCounts[section - start] += layout.isGeneral(section)
-                    ? (PackedItem.getPool(item) == 0 ? 0 : count)
-                    : seats.countBlockedSeats(offset, count, true);
+            if (!layout.isGeneral(section)) {
+                expiredBlockedCounts[section - start] += seats.countBlockedSeats(offset, count, true);
+            } else if (PackedItem.getPool(item) != 0) {
+                Channel channel = seats.getChannels().get(PackedItem.getPool(item) - 1);
+                int[] poolCounts =
+                        expiredCountsByPool.computeIfAbsent(PackedItem.getPool(item), _ -> new int[end - start]);
+                expiredBlockedCounts[section - start] -= channel.countFreeGeneral(section, poolCounts[section - start]);
+                poolCounts[section - start] += count;
+                expiredBlockedCounts[section - start] += channel.countFreeGeneral(section, poolCounts[section - start]);
+            }
         }
         List<SectionSummary> summaries = new ArrayList<>();
         for (int section = start; section < end; section++) {

@@ -13,7 +13,7 @@ final class Channel {
     /** The blocked general admission of each section, with parity bits. */
     final long[] quotas;
 
-    /** How much of each quota is held or sold. It follows from the carts. */
+    /** How much of each section is held or sold through this channel. It follows from the carts, and exceeds a quota that was lowered. */
     final long[] takenCounts;
 
     private final byte[] checkedName;
@@ -30,7 +30,26 @@ final class Channel {
     }
 
     int countFreeGeneral(int section) {
-        return (int) (Parity.getLong(quotas, section) - Parity.getLong(takenCounts, section));
+        return countFreeGeneral(section, 0);
+    }
+
+    /** Returns the free quantity once {@code freedCount} more has been freed. What exceeds the quota returns to general sale. */
+    int countFreeGeneral(int section, int freedCount) {
+        return Math.max(0, getQuota(section) - getTakenCount(section) + freedCount);
+    }
+
+    int getQuota(int section) {
+        return (int) Parity.getLong(quotas, section);
+    }
+
+    private int getTakenCount(int section) {
+        return (int) Parity.getLong(takenCounts, section);
+    }
+
+    /** A block frees {@code count} more for this channel, so its quota covers all that is taken again. */
+    void changeQuota(int section, int count, boolean isBlock) {
+        Parity.addLong(
+                quotas, section, isBlock ? count + Math.max(0, getTakenCount(section) - getQuota(section)) : -count);
     }
 
     static long countBytes(EventLayout layout) {

@@ -156,7 +156,7 @@ final class EventExecutor {
         return new RetirementResult(timestampMs);
     }
 
-    private static @Nullable Failure checkBlock(ChannelCommand command, EventSeats seats) {
+    private @Nullable Failure checkBlock(ChannelCommand command, EventSeats seats) {
         boolean isBlock = command instanceof Block;
         int pool = seats.findPool(command.channel());
         if (isBlock
@@ -181,14 +181,15 @@ final class EventExecutor {
     }
 
     /** @param generalCounts the quantity that earlier items move, per section */
-    private static boolean canMoveSeats(
-            EventSeats seats, int sourcePool, Item item, Map<Integer, Integer> generalCounts) {
+    private boolean canMoveSeats(EventSeats seats, int sourcePool, Item item, Map<Integer, Integer> generalCounts) {
         if (sourcePool == EventSeats.NO_POOL) {
             return false;
         }
         if (!item.hasSeats()) {
-            return generalCounts.merge(item.section(), item.count(), Integer::sum)
-                    <= seats.countFreeGeneral(sourcePool, item.section());
+            int movableCount = sourcePool == 0 || ClusterVersions.hasFirstVersionRules(tables)
+                    ? seats.countFreeGeneral(sourcePool, item.section())
+                    : seats.getChannels().get(sourcePool - 1).getQuota(item.section());
+            return generalCounts.merge(item.section(), item.count(), Integer::sum) <= movableCount;
         }
         int offset = seats.layout.getStart(item.section()) + item.firstSeat();
         return sourcePool == 0

@@ -155,7 +155,7 @@ final class EventSeats {
     void changeBlock(int pool, int section, int offset, int count, boolean isBlocked) {
         Channel channel = channels.get(pool - 1);
         if (layout.isGeneral(section)) {
-            Parity.addLong(channel.quotas, section, isBlocked ? count : -count);
+            channel.changeQuota(section, count, isBlocked);
         } else {
             SeatBitmap.changeRange(channel.blockedSeats, offset, count, isBlocked);
             SeatBitmap.changeRange(blockedSeats, offset, count, isBlocked);
@@ -358,7 +358,7 @@ final class EventSeats {
         if (pool != 0) {
             Parity.addLong(channels.get(pool - 1).takenCounts, section, difference);
         }
-        if (difference > 0 && countFreeGeneral(pool, section) < 0) {
+        if (difference > 0 && countFreeGeneral(0, section) < 0) {
             throw new IllegalStateException("section " + section + " is oversold in pool " + pool);
         }
     }

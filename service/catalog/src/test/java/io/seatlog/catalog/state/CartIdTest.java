@@ -19,6 +19,7 @@ import io.seatlog.catalog.SoldCart;
 import io.seatlog.command.Epoch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long a sold cart is the only one with its ID. */
 class CartIdTest extends CatalogDriver {
@@ -76,6 +77,17 @@ class CartIdTest extends CatalogDriver {
         assertThat(catalog.listCarts(42, 0, 1, nowMs))
                 .flatMap(CartSummary::items)
                 .containsExactly(namedSeats(2, 5, 2), namedSeats(1, 0, 2));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/late-commands-without-identity.md", withExceptions = AssertionError.class)
+    void holdWithoutNotAfterIsNotRepeatedOnceItsCartIsForgotten() {
+        catalog.setClusterVersion(Epoch.SECOND_CLUSTER_VERSION);
+        createEvents(0, 0, 1);
+        expect(OK, createHold(9, 42, bestSeats(1, 1)));
+        advanceAndClean(TTL_MS + Cart.GRACE_MS);
+
+        expect(CART_EXISTS, createHold(9, 42, bestSeats(1, 1)));
     }
 
     @Test

@@ -46,6 +46,17 @@ public record CatalogRecord(CatalogCommand command, CatalogResult result) {
                 .toList();
     }
 
+    /** Returns the items that a command changed, or that it asked for if it failed. */
+    List<Item> listConcernedItems() {
+        boolean isSuccessful = result instanceof CatalogResult.Success;
+        return switch (command) {
+            case CatalogCommand.ChannelCommand block -> block.items();
+            case CatalogCommand.Hold hold when !isSuccessful -> hold.items();
+            case CatalogCommand.Exchange exchange when !isSuccessful -> exchange.items();
+            default -> listCartItems();
+        };
+    }
+
     List<SoldCart> listImportedCarts() {
         return command instanceof CatalogCommand.ImportCarts importCarts
                         && result instanceof CatalogResult.ImportResult imported

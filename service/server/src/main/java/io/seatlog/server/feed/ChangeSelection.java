@@ -3,14 +3,15 @@ package io.seatlog.server.feed;
 import io.seatlog.api.ChangeFilter;
 import io.seatlog.api.ExpiryNotice;
 import io.seatlog.catalog.CartChangeReader;
+import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogLimits;
-import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.Item;
 import io.seatlog.feed.Change;
 import io.seatlog.server.submission.InvalidInputException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** A valid {@link ChangeFilter}. Not thread-safe. */
 final class ChangeSelection {
@@ -69,8 +70,10 @@ final class ChangeSelection {
         }
         return sortedSeats.length == 0
                 ? Arrays.stream(sortedEvents).map(InventorySchema::getEventTerm).toArray()
-                : Arrays.stream(sortedSeats)
-                        .map(seat -> InventorySchema.getSeatTerm(sortedEvents[0], section, (int) seat))
+                : LongStream.concat(
+                                Arrays.stream(sortedSeats)
+                                        .map(seat -> InventorySchema.getSeatTerm(sortedEvents[0], section, (int) seat)),
+                                LongStream.of(InventorySchema.getChannelTerm(sortedEvents[0])))
                         .toArray();
     }
 
@@ -84,13 +87,21 @@ final class ChangeSelection {
         if (cart.decodeChange(change.readPayload(), change.readResult())) {
             return isCartSelected();
         }
-        if (sortedSeats.length > 0 && CommandCodec.findOperation(change) != CatalogOperation.IMPORT_CARTS) {
-            return false;
-        }
         CatalogRecord record = CatalogRecord.decodeChange(change);
         return sortedSeats.length == 0
                 ? record.listEvents().stream().anyMatch(this::isSelectedEvent)
-                : hasSelectedSeat(record.listCartItems());
+                : hasSelectedSeat(record.listConcernedItems());
+    }
+
+    /** Whether {@code change} is a failed command on a cart that may have a selected seat. Neither it nor its result lists the cart's items. */
+    boolean isUndecidable(Change change) {
+        return sortedEvents.length > 0
+                && sortedSeats.length > 0
+                && !change.isSuccessful()
+                && CommandCodec.isCatalogCommand(change)
+                && CommandCodec.readPayload(change.readPayload()) instanceof CatalogCommand.CartCommand command
+                && !(command instanceof CatalogCommand.Hold)
+                && command.events().contains(sortedEvents[0]);
     }
 
     boolean isSelected(ExpiryNotice notice) {

@@ -69,9 +69,12 @@ final class ChangesRoute {
     }
 
     private static WatchRequest parseRequest(Request request) throws InvalidInputException {
-        var watch = WatchRequest.newBuilder()
-                .setFilter(parseFilter(request))
-                .setExpiriesMaxTtlMs(parseInteger(request, "expiriesMaxTtlMs", 0, 1, (int) CatalogLimits.MAX_TTL_MS));
+        var watch = WatchRequest.newBuilder().setFilter(parseFilter(request));
+        String maxTtl = request.findQueryParameter("expiriesMaxTtlMs");
+        if (maxTtl != null) {
+            watch.setExpiriesMaxTtlMs(
+                    QueryParameters.parseNumber("expiriesMaxTtlMs", maxTtl, 1, CatalogLimits.MAX_TTL_MS));
+        }
         String cursor = request.findQueryParameter("cursor");
         if (cursor != null) {
             // A consumer whose saved cursor is missing must not skip changes silently.

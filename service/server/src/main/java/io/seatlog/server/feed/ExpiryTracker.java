@@ -16,10 +16,7 @@ import org.jspecify.annotations.Nullable;
  * so consumers at nearby cursors share it. Thread-safe.
  */
 final class ExpiryTracker {
-    /** A TTL counts from the request ID's time, which can be ahead of the command's timestamp. */
-    private static final long REPLAY_MARGIN_MILLIS = 120_000 + OpenHolds.NOTICE_DELAY_MILLIS;
-
-    private static final int MAX_STEPS_PER_READ = 8;
+    private static final int MAX_STEPS_PER_READ = 16;
     private static final int NOTICES_PER_STEP = 500;
     private static final long MAX_KEPT_BYTES = 2 << 20;
     private static final long HEAP_BYTES_PER_ENCODED_BYTE = 4;
@@ -27,7 +24,8 @@ final class ExpiryTracker {
     /** @param notices by rank, all those after a cursor through {@code throughMicros} */
     record Notices(long throughMicros, List<ExpiryNotice> notices) {}
 
-    final long maxTtlMillis;
+    /** How long before its notice a hold can have been placed or extended. */
+    private final long replayMicros;
 
     private final ChangeFeed feed;
     private final OpenHolds holds = new OpenHolds();
@@ -38,23 +36,19 @@ final class ExpiryTracker {
     private volatile long minCursorMicros;
     private volatile long byteCount;
 
-    ExpiryTracker(ChangeFeed feed, long cursorMicros, long maxTtlMillis) {
+    ExpiryTracker(ChangeFeed feed, long cursorMicros, long replayMicros) {
         this.feed = feed;
-        this.maxTtlMillis = maxTtlMillis;
+        this.replayMicros = replayMicros;
         minCursorMicros = cursorMicros;
-        appliedMicros = computeReplayStart(cursorMicros, maxTtlMillis);
+        appliedMicros = Math.max(0, cursorMicros - replayMicros);
         noticedMicros = appliedMicros;
     }
 
-    private static long computeReplayStart(long cursorMicros, long maxTtlMillis) {
-        return Math.max(0, cursorMicros - (maxTtlMillis + REPLAY_MARGIN_MILLIS) * 1000);
-    }
-
     /** Whether it can provide these notices with no more work than a new tracker. */
-    boolean canServe(long cursorMicros, long requestedTtlMillis) {
-        return requestedTtlMillis <= maxTtlMillis
+    boolean canServe(long cursorMicros, long requestedReplayMicros) {
+        return requestedReplayMicros <= replayMicros
                 && minCursorMicros <= cursorMicros
-                && noticedMicros >= computeReplayStart(cursorMicros, requestedTtlMillis);
+                && noticedMicros >= cursorMicros - requestedReplayMicros;
     }
 
     long getNoticedMicros() {
@@ -74,43 +68,43 @@ final class ExpiryTracker {
             if (count == MAX_STEPS_PER_READ) {
                 return null;
             }
-            if (noticedMicros == appliedMicros && !applyNextBlock(cursorMicros)) {
+            long finalMicros = findFinalMicros();
+            if (noticedMicros < finalMicros) {
+                takeNotices(cursorMicros, finalMicros);
+            } else if (!applyNextBlock()) {
                 return new Notices(cursorMicros, List.of());
             }
-            takeNotices(cursorMicros);
         }
         return selectNotices(cursorMicros);
     }
 
     /** Returns false at the head of the feed. */
-    private boolean applyNextBlock(long cursorMicros) throws MissingChangesException {
-        ChangeBlock block;
-        try {
-            block = feed.readChanges(appliedMicros).block();
-        } catch (MissingChangesException exception) {
-            long oldestMicros = exception.isTemporary() ? 0 : feed.findOldestCursorMicros();
-            if (oldestMicros <= appliedMicros || oldestMicros > cursorMicros) {
-                throw exception;
-            }
-            block = ChangeBlock.createEmpty(appliedMicros, oldestMicros);
-        }
+    private boolean applyNextBlock() throws MissingChangesException {
+        ChangeBlock block = feed.readChanges(appliedMicros).block();
         for (var reader = new BlockReader(block); reader.moveToNext(); ) {
             if (reader.isSuccessful()) {
                 holds.applyChange(reader);
             }
         }
         appliedMicros = block.throughMicros();
+        byteCount = holds.countBytes() + keptBytes;
         return appliedMicros > block.afterMicros();
     }
 
-    private void takeNotices(long cursorMicros) {
+    /** Returns the rank through which no later change can withdraw a notice: each change before those expiries is applied. */
+    private long findFinalMicros() {
+        long completeMicros = feed.getCompleteTimes().findCompleteMicros(appliedMicros);
+        return Math.min(appliedMicros, completeMicros + OpenHolds.NOTICE_DELAY_MILLIS * 1000);
+    }
+
+    private void takeNotices(long cursorMicros, long finalMicros) {
         List<ExpiryNotice> notices = new ArrayList<>();
         long rankMicros = noticedMicros;
-        while (holds.getNextNoticeRank() <= (notices.size() < NOTICES_PER_STEP ? appliedMicros : rankMicros)) {
+        while (holds.getNextNoticeRank() <= (notices.size() < NOTICES_PER_STEP ? finalMicros : rankMicros)) {
             rankMicros = Math.max(rankMicros, holds.getNextNoticeRank());
             notices.add(holds.removeNextHold());
         }
-        noticedMicros = notices.size() < NOTICES_PER_STEP ? appliedMicros : rankMicros;
+        noticedMicros = notices.size() < NOTICES_PER_STEP ? finalMicros : rankMicros;
         while (!steps.isEmpty()
                 && keptBytes > MAX_KEPT_BYTES
                 && steps.getFirst().throughMicros() <= cursorMicros) {

@@ -2,6 +2,7 @@ package io.seatlog.server.feed;
 
 import io.grpc.Status;
 import io.grpc.StatusException;
+import io.seatlog.command.FutureRequestId;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.feed.MissingChangesException;
 import java.util.Comparator;
@@ -22,10 +23,15 @@ final class ExpiryTrackers {
     private static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ChangeFeed feed;
+    private final long replayMarginMicros;
     private final Map<ExpiryTracker, Long> usedNanosByTracker = new HashMap<>();
 
-    ExpiryTrackers(ChangeFeed feed) {
+    ExpiryTrackers(ChangeFeed feed, long retryWindowMillis) {
         this.feed = feed;
+        // A TTL counts from the request ID's time, or from the timestamp plus a lag. The cluster's clock bounds both by
+        // this.
+        long maxStartDelayMicros = FutureRequestId.MAX_LEAD_MICROS + retryWindowMillis * 1000;
+        replayMarginMicros = maxStartDelayMicros + OpenHolds.NOTICE_DELAY_MILLIS * 1000;
     }
 
     /**
@@ -35,15 +41,33 @@ final class ExpiryTrackers {
      */
     ExpiryTracker.@Nullable Notices readNotices(long cursorMicros, long maxTtlMillis)
             throws MissingChangesException, StatusException {
-        ExpiryTracker tracker = selectTracker(cursorMicros, maxTtlMillis);
-        ExpiryTracker.Notices notices = tracker.readNotices(cursorMicros);
-        checkMemory(tracker);
-        return notices;
+        long replayMicros = maxTtlMillis * 1000 + replayMarginMicros;
+        ExpiryTracker tracker = selectTracker(cursorMicros, replayMicros);
+        try {
+            ExpiryTracker.Notices notices = tracker.readNotices(cursorMicros);
+            checkMemory(tracker);
+            return notices;
+        } catch (MissingChangesException exception) {
+            if (exception.isTemporary()) {
+                throw exception;
+            }
+            removeTracker(tracker);
+            // Without the earlier holds, notices would be missing, and those after an extension early.
+            throw new MissingChangesException(
+                    false,
+                    "its expiry notices need the changes of the preceding %d s, but %s. Read without notices, or from at least that much later"
+                            .formatted(Math.ceilDiv(replayMicros, 1_000_000), exception.getMessage()));
+        }
     }
 
-    private synchronized ExpiryTracker selectTracker(long cursorMicros, long maxTtlMillis) throws StatusException {
+    private synchronized void removeTracker(ExpiryTracker tracker) {
+        usedNanosByTracker.remove(tracker);
+        reportBytes();
+    }
+
+    private synchronized ExpiryTracker selectTracker(long cursorMicros, long replayMicros) throws StatusException {
         ExpiryTracker tracker = usedNanosByTracker.keySet().stream()
-                .filter(candidate -> candidate.canServe(cursorMicros, maxTtlMillis))
+                .filter(candidate -> candidate.canServe(cursorMicros, replayMicros))
                 .max(Comparator.comparingLong(ExpiryTracker::getNoticedMicros))
                 .orElse(null);
         if (tracker == null) {
@@ -53,7 +77,7 @@ final class ExpiryTrackers {
                                 "this replica already finds expired holds at " + MAX_TRACKER_COUNT + " distant cursors")
                         .asException();
             }
-            tracker = new ExpiryTracker(feed, cursorMicros, maxTtlMillis);
+            tracker = new ExpiryTracker(feed, cursorMicros, replayMicros);
         }
         usedNanosByTracker.put(tracker, System.nanoTime());
         return tracker;
@@ -63,8 +87,7 @@ final class ExpiryTrackers {
         usedNanosByTracker.replace(tracker, System.nanoTime());
         while (reportBytes() > feed.getMaxBorrowedBytes()) {
             if (!removeOldestTracker(MIN_IDLE_NANOS)) {
-                usedNanosByTracker.remove(tracker);
-                reportBytes();
+                removeTracker(tracker);
                 throw Status.RESOURCE_EXHAUSTED
                         .withDescription("the open holds need more than " + (feed.getMaxBorrowedBytes() >> 20)
                                 + " MiB of this replica; raise feed_retention_mib and its heap")

@@ -25,11 +25,11 @@ final class FeedQueries {
     private final AtomicLong expiredCursorCount = new AtomicLong();
     private volatile boolean isStopping;
 
-    FeedQueries(ChangeFeed feed, CursorCodec cursors, FeedHost host) {
+    FeedQueries(ChangeFeed feed, CursorCodec cursors, FeedHost host, long retryWindowMillis) {
         this.feed = feed;
         this.cursors = cursors;
         this.host = host;
-        expiryTrackers = new ExpiryTrackers(feed);
+        expiryTrackers = new ExpiryTrackers(feed, retryWindowMillis);
     }
 
     void checkAvailable() throws StatusException {

@@ -339,14 +339,21 @@ final class FeedReader {
         return Instant.ofEpochMilli(micros / 1000);
     }
 
+    private void copyIfSelected(ChangeColumns batch, BlockReader change) {
+        if (selection.isSelected(change) || (needsFailedCommands() && selection.isUndecidable(change))) {
+            batch.addChange(change);
+        } else if (selection.isUndecidable(change)) {
+            hasOmittedFailures = true;
+        }
+    }
+
     /** Copies from the current block until it ends or the batch is full. Returns false if that is within a rank. */
     private boolean copyChanges(ChangeColumns batch, int maxCommandCount) {
         BlockReader reader = changes;
         while (reader != null) {
             long rankMicros = reader.getRankMicros();
-            if ((reader.isSuccessful() || failedCommands != FailedCommands.FAILED_COMMANDS_NONE)
-                    && selection.isSelected(reader)) {
-                batch.addChange(reader);
+            if (reader.isSuccessful() || failedCommands != FailedCommands.FAILED_COMMANDS_NONE) {
+                copyIfSelected(batch, reader);
             }
             passedSuccessCount += reader.isSuccessful() ? 1 : 0;
             passedFailureCount = reader.isSuccessful() ? 0 : passedFailureCount + 1;

@@ -57,7 +57,7 @@ public final class FeedServices implements AutoCloseable {
         clusterId = config.clusterId();
         this.feed = feed;
         executor.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
-        queries = new FeedQueries(feed, new CursorCodec(clusterId), host);
+        queries = new FeedQueries(feed, new CursorCodec(clusterId), host, config.getSetting(Setting.RETRY_WINDOW_MS));
         ownershipService = new OwnershipService(queries, runner, getSeatCount);
         feed.setHeadListener(this::wakeStreams);
         var _ = executor.scheduleWithFixedDelay(

@@ -26,8 +26,14 @@ public final class InventorySchema implements ChangeSchema {
         return event * 0xD6E8FEB86659FD93L;
     }
 
+    /** Also of the event's archiving, except in the indexes of release 0.5.0. */
     static long getCreationTerm(long event) {
         return getEventTerm(event) + 1;
+    }
+
+    /** Of a block or an unblock, which can name millions of seats. The indexes of release 0.5.0 lack it. */
+    static long getChannelTerm(long event) {
+        return getEventTerm(event) + 2;
     }
 
     static long getSeatTerm(long event, int section, int seat) {
@@ -82,8 +88,11 @@ public final class InventorySchema implements ChangeSchema {
         for (long event : record.listEvents()) {
             terms.accept(getEventTerm(event));
         }
-        if (record.command() instanceof CatalogCommand.CreateEvent create) {
-            terms.accept(getCreationTerm(create.eventId()));
+        switch (record.command()) {
+            case CatalogCommand.CreateEvent create -> terms.accept(getCreationTerm(create.eventId()));
+            case CatalogCommand.ArchiveEvent archive -> terms.accept(getCreationTerm(archive.eventId()));
+            case CatalogCommand.ChannelCommand block -> terms.accept(getChannelTerm(block.eventId()));
+            default -> {}
         }
     }
 

@@ -20,7 +20,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** The holds that the applied changes have left open, by the rank of their notices. Not thread-safe. */
 final class OpenHolds {
-    /** A purchase just before an expiry can have a rank that is this much later than its timestamp. */
+    /** A notice's position in the feed. It follows nearly all changes with an earlier timestamp than the expiry. */
     static final long NOTICE_DELAY_MILLIS = 2_000;
 
     private static final long BYTES_PER_HOLD = 176;
@@ -43,11 +43,6 @@ final class OpenHolds {
             requestIdLow = change.getRequestIdLow();
             this.owner = owner;
             this.expiresAtMs = expiresAtMs;
-        }
-
-        /** After its notice, nothing ends a hold, however far ahead the changes were applied. */
-        boolean isOpenAt(Change change) {
-            return change.getRankMicros() <= computeNoticeRank(expiresAtMs);
         }
     }
 
@@ -88,7 +83,7 @@ final class OpenHolds {
         Hold hold = null;
         for (int index = 0; index < change.getKeyCount(); index++) {
             int seat = (int) change.getKey(index);
-            long previousExpiryMs = operation == SeatOperation.HOLD ? 0 : removeSeat(change, seat);
+            long previousExpiryMs = operation == SeatOperation.HOLD ? 0 : removeSeat(seat);
             if (operation == SeatOperation.HOLD || operation == SeatOperation.EXTEND) {
                 // The result of an extension has the earliest expiry of its seats.
                 long seatExpiryMs = Math.max(expiresAtMs, previousExpiryMs);
@@ -111,9 +106,9 @@ final class OpenHolds {
     }
 
     /** Returns the expiry that {@code seat} had, or 0. */
-    private long removeSeat(Change change, int seat) {
+    private long removeSeat(int seat) {
         Hold hold = holdsBySeat.remove(seat);
-        if (hold == null || !hold.isOpenAt(change)) {
+        if (hold == null) {
             return 0;
         }
         int index = Ints.indexOf(hold.seats, seat);
@@ -129,7 +124,10 @@ final class OpenHolds {
 
     private void applyCartChange(Change change) {
         Hold previous = holdsByCart.remove(cart.getCartId());
-        if (previous != null && cart.getOperation() != CatalogOperation.HOLD && previous.isOpenAt(change)) {
+        // After its expiry, the ID can belong to an imported cart.
+        if (previous != null
+                && cart.getOperation() != CatalogOperation.HOLD
+                && cart.getTimeMs() < previous.expiresAtMs) {
             holdsByExpiry.remove(previous);
             elementCount -= previous.items.length;
         }

@@ -1,23 +1,24 @@
 package io.seatlog.server.feed;
 
+import com.google.common.primitives.Longs;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.api.ChangeFilter;
 import io.seatlog.api.GetOwnershipRequest;
 import io.seatlog.api.Ownership;
 import io.seatlog.api.SeatState;
-import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CommandCodec;
-import io.seatlog.catalog.SoldCart;
+import io.seatlog.catalog.Item;
 import io.seatlog.feed.BackwardScan;
 import io.seatlog.feed.BlockReader;
 import io.seatlog.feed.Change;
 import io.seatlog.feed.ChangeBlock;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.feed.CompleteTimes;
+import io.seatlog.feed.ForwardScan;
 import io.seatlog.feed.MissingChangesException;
 import io.seatlog.mapping.RequestMapper;
 import io.seatlog.seats.SeatOperation;
@@ -28,12 +29,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Finds the owner of one seat at one time, from its last changes before that. */
 final class OwnershipFinder {
-    /** @param isFinal false for an extension or a scan, which only continue an earlier change */
-    private record SeatChange(Ownership.Builder ownership, boolean isFinal) {}
+    private record SeatChange(Ownership.Builder ownership, boolean isExtension) {}
+
+    private record EventChange(Ownership.Builder ownership, CatalogRecord record, long rankMicros) {}
 
     private final GetOwnershipRequest request;
     private final ChangeSelection selection;
@@ -79,53 +82,91 @@ final class OwnershipFinder {
         long throughMicros =
                 Math.min(headMicros, CompleteTimes.toEndMicros(atMillis) + CompleteTimes.MAX_RANK_LEAD_MICROS);
         try {
-            Ownership.Builder ownership = scanChanges(new BackwardScan(feed, listTerms(), throughMicros), atMillis);
-            ownership.setAtMs(atMillis);
-            if (ownership.getState() == SeatState.HELD && ownership.getExpiresAtMs() <= ownership.getAtMs()) {
-                ownership.setState(SeatState.FREE).clearOwner();
-            }
-            return ownership.build();
+            Ownership.Builder ownership = request.getEvent() == 0
+                    ? findNumberedSeat(feed, throughMicros, atMillis)
+                    : findEventSeat(feed, throughMicros, atMillis);
+            return ownership.setAtMs(atMillis).build();
         } catch (MissingChangesException exception) {
             throw FeedErrors.convertException(new MissingChangesException(
                     exception.isTemporary(), "the seat's last change is not retained: " + exception.getMessage()));
         }
     }
 
-    private long[] listTerms() {
-        long seatTerm = selection.listTerms()[0];
-        return request.getEvent() == 0
-                ? new long[] {seatTerm}
-                : new long[] {seatTerm, InventorySchema.getCreationTerm(request.getEvent())};
-    }
-
     /** Starts at the last change with a time up to {@code atMillis}. Its predecessors count whatever their times are. */
-    private Ownership.Builder scanChanges(BackwardScan scan, long atMillis) throws MissingChangesException {
+    private Ownership.Builder findNumberedSeat(ChangeFeed feed, long throughMicros, long atMillis)
+            throws MissingChangesException {
+        var scan = new BackwardScan(feed, selection.listTerms(), throughMicros);
         boolean hasReachedTime = false;
-        long extendedExpiryMs = 0;
+        long expiresAtMs = 0;
         for (ChangeBlock block = scan.readPreviousBlock(); block != null; block = scan.readPreviousBlock()) {
-            for (SeatChange change : listSeatChanges(block).reversed()) {
+            for (SeatChange change : decodeChanges(block, selection::isSelected, OwnershipFinder::decodeSeatChange)
+                    .reversed()) {
                 Ownership.Builder ownership = change.ownership();
                 hasReachedTime |= ownership.getChangedAtMs() <= atMillis;
                 if (!hasReachedTime) {
                     continue;
                 }
-                extendedExpiryMs = Math.max(extendedExpiryMs, ownership.getExpiresAtMs());
-                if (change.isFinal()) {
-                    return extendedExpiryMs == 0 ? ownership : ownership.setExpiresAtMs(extendedExpiryMs);
+                expiresAtMs = Math.max(expiresAtMs, ownership.getExpiresAtMs());
+                if (!change.isExtension()) {
+                    if (ownership.getState() == SeatState.HELD && expiresAtMs <= atMillis) {
+                        ownership.setState(SeatState.FREE).clearOwner();
+                    }
+                    return expiresAtMs == 0 ? ownership : ownership.setExpiresAtMs(expiresAtMs);
                 }
             }
         }
         return Ownership.newBuilder().setState(SeatState.FREE);
     }
 
-    private List<SeatChange> listSeatChanges(ChangeBlock block) {
-        List<SeatChange> changes = new ArrayList<>();
-        for (var reader = new BlockReader(block); reader.moveToNext(); ) {
-            if (reader.isSuccessful()) {
-                SeatChange change = request.getEvent() == 0 ? decodeSeatChange(reader) : decodeCatalogChange(reader);
-                if (change != null) {
-                    changes.add(change);
+    /** The times of an event's changes never decrease. */
+    private Ownership.Builder findEventSeat(ChangeFeed feed, long throughMicros, long atMillis)
+            throws MissingChangesException, StatusException {
+        long[] terms =
+                Longs.concat(selection.listTerms(), new long[] {InventorySchema.getCreationTerm(request.getEvent())});
+        var scan = new BackwardScan(feed, terms, throughMicros);
+        var history = new EventSeatHistory(
+                Item.ofSeats(request.getEvent(), request.getSection(), request.getSeat(), 1), atMillis);
+        for (ChangeBlock block = scan.readPreviousBlock(); block != null; block = scan.readPreviousBlock()) {
+            for (EventChange change : decodeChanges(block, this::concernsEventSeat, OwnershipFinder::decodeEventChange)
+                    .reversed()) {
+                if (change.ownership().getChangedAtMs() <= atMillis && isIndexed(feed, change)) {
+                    Ownership.Builder ownership = history.addEarlierChange(change.record(), change.ownership());
+                    if (ownership != null) {
+                        return ownership;
+                    }
                 }
+            }
+        }
+        throw Status.NOT_FOUND
+                .withDescription("event is %d, which did not exist at %s"
+                        .formatted(request.getEvent(), Instant.ofEpochMilli(atMillis)))
+                .asException();
+    }
+
+    private boolean concernsEventSeat(Change change) {
+        CatalogOperation operation = CommandCodec.findOperation(change);
+        if (operation == CatalogOperation.CREATE_EVENT || operation == CatalogOperation.ARCHIVE_EVENT) {
+            return CommandCodec.readSubjectId(change) == request.getEvent();
+        }
+        return selection.isSelected(change);
+    }
+
+    /** Release 0.5.0 indexed no blocks. A scan can meet one by chance, and would miss its unblock. */
+    private boolean isIndexed(ChangeFeed feed, EventChange change) throws MissingChangesException {
+        return !(change.record().command() instanceof CatalogCommand.Block)
+                || new ForwardScan(feed, new long[] {InventorySchema.getChannelTerm(request.getEvent())}, false)
+                                .readChanges(change.rankMicros() - 1)
+                                .block()
+                                .changeCount()
+                        > 0;
+    }
+
+    private static <T> List<T> decodeChanges(
+            ChangeBlock block, Predicate<Change> isSelected, Function<Change, T> decode) {
+        List<T> changes = new ArrayList<>();
+        for (var reader = new BlockReader(block); reader.moveToNext(); ) {
+            if (reader.isSuccessful() && isSelected.test(reader)) {
+                changes.add(decode.apply(reader));
             }
         }
         return changes;
@@ -139,10 +180,7 @@ final class OwnershipFinder {
                 .setState(SeatState.FREE);
     }
 
-    private @Nullable SeatChange decodeSeatChange(Change change) {
-        if (!selection.isSelected(change)) {
-            return null;
-        }
+    private static SeatChange decodeSeatChange(Change change) {
         var payload = new SeatPayload();
         payload.decode(change.readPayload());
         SeatOperation operation = payload.getOperation();
@@ -156,51 +194,14 @@ final class OwnershipFinder {
                     .setOwner(payload.getOwner())
                     .setExpiresAtMs(new SeatResult().decode(change.readResult()).getExpiresAtMillis());
         }
-        return new SeatChange(ownership, operation != SeatOperation.EXTEND);
+        return new SeatChange(ownership, operation == SeatOperation.EXTEND);
     }
 
-    private @Nullable SeatChange decodeCatalogChange(Change change) {
-        if (!CommandCodec.isCatalogCommand(change)) {
-            return null;
-        }
-        if (!isCreationOfEvent(change) && !selection.isSelected(change)) {
-            return null;
-        }
+    private static EventChange decodeEventChange(Change change) {
         CatalogRecord record = CatalogRecord.decodeChange(change);
-        CatalogCommand command = record.command();
-        Ownership.Builder ownership = describeRequest(
-                change,
-                ChangeJson.findOperationField(RequestMapper.toRequest(command)).getJsonName(),
-                ((CatalogResult.Success) record.result()).timeMs());
-        if (command instanceof CatalogCommand.CartCommand cartCommand
-                && record.result() instanceof CatalogResult.CartResult cart) {
-            addCart(ownership, cartCommand, cart);
-        }
-        for (SoldCart cart : record.listImportedCarts()) {
-            if (selection.hasSelectedSeat(cart.items())) {
-                ownership.setState(SeatState.SOLD).setOwner(cart.owner()).setCartId(cart.cartId());
-            }
-        }
-        return new SeatChange(
-                ownership, !(command instanceof CatalogCommand.Extend || command instanceof CatalogCommand.Scan));
-    }
-
-    private boolean isCreationOfEvent(Change change) {
-        return CommandCodec.findOperation(change) == CatalogOperation.CREATE_EVENT
-                && CommandCodec.readSubjectId(change) == request.getEvent();
-    }
-
-    private void addCart(
-            Ownership.Builder ownership, CatalogCommand.CartCommand command, CatalogResult.CartResult cart) {
-        ownership.setCartId(command.cartId());
-        if (!selection.hasSelectedSeat(cart.items())) {
-            return;
-        }
-        ownership.setOwner(command instanceof CatalogCommand.Transfer transfer ? transfer.newOwner() : command.owner());
-        if (cart.state() == CartState.HELD || cart.state() == CartState.EXPIRED) {
-            ownership.setState(SeatState.HELD).setExpiresAtMs(cart.expiresAtMs());
-        } else {
-            ownership.setState(SeatState.SOLD);
-        }
+        String operation = ChangeJson.findOperationField(RequestMapper.toRequest(record.command()))
+                .getJsonName();
+        long timeMs = ((CatalogResult.Success) record.result()).timeMs();
+        return new EventChange(describeRequest(change, operation, timeMs), record, change.getRankMicros());
     }
 }

@@ -29,6 +29,9 @@ final class OwnershipService extends SeatHistoryGrpc.SeatHistoryImplBase {
     /** The feed trails the present by a round trip, so a request for the last moments waits for it. */
     private static final long MAX_WAIT_MILLIS = 1_000;
 
+    /** In the year 2001. */
+    private static final long MIN_TIME_MILLIS = 1_000_000_000_000L;
+
     private final FeedQueries queries;
     private final QueryRunner runner;
     private final IntSupplier getSeatCount;
@@ -50,6 +53,10 @@ final class OwnershipService extends SeatHistoryGrpc.SeatHistoryImplBase {
         var finder = new OwnershipFinder(request, seatCount);
         queries.checkAvailable();
         long nowMillis = queries.host.readClusterMicros() / 1000;
+        if (request.hasAtMs() && request.getAtMs() < MIN_TIME_MILLIS) {
+            throw new InvalidInputException(
+                    "time", request.getAtMs(), "Unix milliseconds, not seconds: at least " + MIN_TIME_MILLIS);
+        }
         if (request.getAtMs() > nowMillis + MAX_WAIT_MILLIS) {
             throw new InvalidInputException(
                     "time", Instant.ofEpochMilli(request.getAtMs()), "a time until " + Instant.ofEpochMilli(nowMillis));

@@ -5,14 +5,12 @@ import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.seats.SeatCommands;
 import io.seatlog.seats.SeatOperation;
-import java.time.Duration;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 
 /** Validates the seat commands of every API and encodes them into a batch. A valid command allocates nothing. */
 public final class CommandEncoder {
     public static final String OPERATION_NAMES = "hold, release, purchase, extend or refund";
-    private static final long MAX_TTL_MILLIS = Duration.ofHours(24).toMillis();
 
     private final IntSupplier getInventorySize;
 
@@ -101,9 +99,11 @@ public final class CommandEncoder {
             if (ttlMillis != 0) {
                 throw new InvalidInputException("ttl_ms", ttlMillis, "no TTL with the operation " + operation);
             }
-        } else if (ttlMillis <= 0 || ttlMillis > MAX_TTL_MILLIS) {
+        } else if (ttlMillis <= 0 || ttlMillis > SeatCommands.MAX_API_TTL_MILLIS) {
             throw new InvalidInputException(
-                    "ttl_ms", ttlMillis == 0 ? "0 or missing" : ttlMillis, "1 to " + MAX_TTL_MILLIS + " (24 hours)");
+                    "ttl_ms",
+                    ttlMillis == 0 ? "0 or missing" : ttlMillis,
+                    "1 to " + SeatCommands.MAX_API_TTL_MILLIS + " (24 hours)");
         }
     }
 }

@@ -218,7 +218,7 @@ public final class FeedBenchmark {
         var request = WatchRequest.newBuilder()
                 .setFilter(filter)
                 .setFailedCommands(WatchRequest.FailedCommands.FAILED_COMMANDS_NONE);
-        return new FeedReader(feed, new ExpiryTrackers(feed), new CursorCodec(CLUSTER_ID), request.build(), 0);
+        return new FeedReader(feed, new ExpiryTrackers(feed, 60_000), new CursorCodec(CLUSTER_ID), request.build(), 0);
     }
 
     private String readHistory() throws Exception {

@@ -33,6 +33,7 @@ import java.util.UUID;
 final class FeedFixture implements AutoCloseable {
     static final CursorCodec CURSORS = new CursorCodec(new UUID(1, 2));
     static final long SECOND = 1_000_000;
+    static final long RETRY_WINDOW_MILLIS = 3_600_000;
 
     final ChangeFeed feed;
     ExpiryTrackers trackers;
@@ -46,15 +47,15 @@ final class FeedFixture implements AutoCloseable {
 
     FeedFixture(Path directory, long memoryBytes, Inventory inventory) {
         this.inventory = inventory;
-        applier = new CommandApplier(inventory, 3600 * SECOND);
+        applier = new CommandApplier(inventory, RETRY_WINDOW_MILLIS * 1000);
         feed = new ChangeFeed(new FeedOptions(
                 directory.resolve("feed"),
                 new UUID(1, 2),
                 InventorySchema::new,
                 memoryBytes,
                 Long.MAX_VALUE,
-                Duration.ofDays(1)));
-        trackers = new ExpiryTrackers(feed);
+                Duration.ofDays(3650)));
+        trackers = new ExpiryTrackers(feed, RETRY_WINDOW_MILLIS);
     }
 
     static Inventory createInventory() {

@@ -136,7 +136,9 @@ class LargeInstanceTest {
         var host = new ReplicaFeedHost(() -> status, () -> 3 * SECOND, () -> 3 * SECOND, () -> 3 * SECOND);
         ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
         closer.register(executor::shutdownNow);
-        var route = new ChangesRoute(new FeedQueries(replica.feed, CURSORS, host), new QueryRunner(executor));
+        var route = new ChangesRoute(
+                new FeedQueries(replica.feed, CURSORS, host, FeedFixture.RETRY_WINDOW_MILLIS),
+                new QueryRunner(executor));
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         FrontEnd frontEnd = FrontEnd.start(
                 new InProcessLog(),

@@ -23,6 +23,7 @@ import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.state.Inventory;
+import io.seatlog.command.Epoch;
 import io.seatlog.feed.BlockReader;
 import io.seatlog.feed.ChangeBlock;
 import io.seatlog.mapping.RequestMapper;
@@ -88,6 +89,7 @@ class RandomHistoryTest {
     @BeforeEach
     void runHistory(@TempDir Path directory) throws Exception {
         replica = new FeedFixture(directory, 0);
+        replica.inventory.getCatalog().setClusterVersion(Epoch.SECOND_CLUSTER_VERSION);
         for (int round = 0; round < 15; round++) {
             for (int step = 0; step < 200; step++) {
                 nowMicros += 50_000;
@@ -172,7 +174,14 @@ class RandomHistoryTest {
                                         4,
                                         summary.sections().get(section).layout().capacity());
                         seat++) {
-                    owners.put(createRequest(event, section, seat), "FREE");
+                    byte[] states = catalog.findSectionMap(event, section, timeMillis)
+                            .orElseThrow()
+                            .states();
+                    if (states.length > 0) {
+                        owners.put(
+                                createRequest(event, section, seat),
+                                ((states[0] >> (2 * seat)) & 3) == 3 ? "BLOCKED" : "FREE");
+                    }
                 }
             }
         }
@@ -378,6 +387,10 @@ class RandomHistoryTest {
         record.listEvents().forEach(event -> terms.add(InventorySchema.getEventTerm(event)));
         if (record.command() instanceof CatalogCommand.CreateEvent create) {
             terms.add(InventorySchema.getCreationTerm(create.eventId()));
+        } else if (record.command() instanceof CatalogCommand.ArchiveEvent archive) {
+            terms.add(InventorySchema.getCreationTerm(archive.eventId()));
+        } else if (record.command() instanceof CatalogCommand.ChannelCommand block) {
+            terms.add(InventorySchema.getChannelTerm(block.eventId()));
         }
         for (Item item : record.listCartItems()) {
             for (int index = 0; item.hasSeats() && index < item.count(); index++) {
@@ -419,7 +432,9 @@ class RandomHistoryTest {
                         .toList());
         for (int count = 0; count < 10; count++) {
             long cursorMicros = random.nextLong(nowMicros);
-            replica.trackers = count % 2 == 0 ? new ExpiryTrackers(replica.feed) : replica.trackers;
+            replica.trackers = count % 2 == 0
+                    ? new ExpiryTrackers(replica.feed, FeedFixture.RETRY_WINDOW_MILLIS)
+                    : replica.trackers;
             assertThat(readNotices(cursorMicros))
                     .isEqualTo(notices.stream()
                             .filter(notice -> OpenHolds.computeNoticeRank(notice.getExpiresAtMs()) > cursorMicros)
@@ -472,7 +487,7 @@ class RandomHistoryTest {
                 .addSeats(seat.firstSeat());
         assertThat(readCatalogChanges(filter).values())
                 .containsExactlyInAnyOrderElementsOf(successesByRequestId.values().stream()
-                        .filter(record -> record.listCartItems().stream().anyMatch(seat::overlaps))
+                        .filter(record -> record.listConcernedItems().stream().anyMatch(seat::overlaps))
                         .toList());
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.seatlog.api.Operation;
 import io.seatlog.cluster.CsvRowReader;
+import io.seatlog.seats.SeatCommands;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +30,6 @@ public final class TraceWorkload implements Workload {
     };
     private static final Splitter SEAT_SPLITTER = Splitter.on(';').trimResults().omitEmptyStrings();
     private static final long MAX_OFFSET_MICROS = 24 * 3_600_000_000L;
-    private static final long MAX_TTL_MILLIS = 24 * 3_600_000L;
     private static final int MAX_ROW_COUNT = 200_000_000;
     private static final int MAX_TOTAL_SEAT_COUNT = 1_000_000_000;
     private static final int NO_ROW = (int) NO_INDEX;
@@ -114,7 +114,7 @@ public final class TraceWorkload implements Workload {
         operationNumbers.addInt(operation.getNumber());
         owners.addLong(reader.getLong(OWNER, 1, Long.MAX_VALUE));
         boolean hasTtl = operation == Operation.HOLD || operation == Operation.EXTEND;
-        ttlsMillis.addLong(hasTtl ? reader.getLong(TTL, 1, MAX_TTL_MILLIS) : 0);
+        ttlsMillis.addLong(hasTtl ? reader.getLong(TTL, 1, SeatCommands.MAX_API_TTL_MILLIS) : 0);
     }
 
     private void readSeats(CsvRowReader reader, int seatCount) {

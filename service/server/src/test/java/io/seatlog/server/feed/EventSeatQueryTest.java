@@ -1,0 +1,113 @@
+package io.seatlog.server.feed;
+
+import static io.seatlog.server.feed.FeedFixture.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seatlog.api.CartColumnReader;
+import io.seatlog.api.ChangeBatch;
+import io.seatlog.api.ChangeFilter;
+import io.seatlog.api.GetOwnershipRequest;
+import io.seatlog.api.Ownership;
+import io.seatlog.api.SeatState;
+import io.seatlog.api.Status;
+import io.seatlog.api.WatchRequest;
+import io.seatlog.api.WatchRequest.FailedCommands;
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.Item;
+import io.seatlog.catalog.Section;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Ownership and filters for the seat 3 of event 7, which cart 9 holds. */
+@Timeout(60)
+class EventSeatQueryTest {
+    private static final List<Item> SEAT = List.of(Item.ofSeats(7, 0, 3, 1));
+
+    private FeedFixture replica;
+
+    @BeforeEach
+    void holdSeat(@TempDir Path directory) {
+        replica = new FeedFixture(directory, 1 << 20);
+        replica.executeCommand(
+                SECOND,
+                new CatalogCommand.CreateEvent(7, List.of(Section.createSeated(40, 10), Section.createGeneral(5))));
+        replica.executeCommand(2 * SECOND, new CatalogCommand.Hold(9, 42, 60_000, SEAT));
+    }
+
+    @AfterEach
+    void closeFeed() {
+        replica.close();
+    }
+
+    private Ownership findOwnership(long event, int section, int seat, long atMillis) throws Exception {
+        replica.advanceWatermark(20 * SECOND);
+        var request = GetOwnershipRequest.newBuilder()
+                .setEvent(event)
+                .setSection(section)
+                .setSeat(seat)
+                .setAtMs(atMillis);
+        return new OwnershipFinder(request.build(), 1).findOwnership(replica.feed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "77, 0, 0, 5000, event is 77",
+        "7, 0, 0, 999, event is 7",
+        "7, 9, 0, 5000, section is 9",
+        "7, 1, 0, 5000, general admission",
+        "7, 0, 40, 5000, seat is 40"
+    })
+    void seatThatDoesNotExistIsNotFound(long event, int section, int seat, long atMillis, String cause) {
+        assertThatThrownBy(() -> findOwnership(event, section, seat, atMillis))
+                .hasMessageContainingAll("NOT_FOUND", cause);
+    }
+
+    @Test
+    void archivingEndsTheHold() throws Exception {
+        replica.executeCommand(3 * SECOND, new CatalogCommand.ArchiveEvent(7, 0));
+
+        assertThat(findOwnership(7, 0, 3, 2_999).getState()).isEqualTo(SeatState.HELD);
+        assertThat(findOwnership(7, 0, 3, 3_000))
+                .extracting(Ownership::getState, Ownership::getOperation, Ownership::getCartId)
+                .containsExactly(SeatState.FREE, "archiveEvent", 9L);
+    }
+
+    @Test
+    void failedCommandsAreSelectedOrReportedAsOmitted() throws Exception {
+        replica.executeCommand(3 * SECOND, new CatalogCommand.Hold(10, 43, 60_000, SEAT));
+        replica.executeCommand(3 * SECOND, new CatalogCommand.Block(7, 0, "press", SEAT));
+        replica.executeCommand(3 * SECOND, new CatalogCommand.Hold(11, 43, 60_000, List.of(Item.ofSeats(7, 0, 40, 1))));
+        replica.advanceWatermark(3 * SECOND);
+        assertThat(readSeat(FailedCommands.FAILED_COMMANDS_RECENT)).noneMatch(ChangeBatch::getOmitsFailedCommands);
+
+        replica.executeCommand(4 * SECOND, new CatalogCommand.Purchase(9, 42, List.of(7L), 5));
+        replica.advanceWatermark(5 * SECOND);
+        List<ChangeBatch> recent = readSeat(FailedCommands.FAILED_COMMANDS_RECENT);
+        assertThat(recent).anyMatch(ChangeBatch::getOmitsFailedCommands);
+        assertThat(listStatuses(recent)).containsExactly(Status.OK, Status.SEAT_UNAVAILABLE, Status.SEAT_UNAVAILABLE);
+        assertThat(listStatuses(readSeat(FailedCommands.FAILED_COMMANDS_ALL)))
+                .containsExactly(Status.OK, Status.SEAT_UNAVAILABLE, Status.SEAT_UNAVAILABLE, Status.VERSION_MISMATCH);
+    }
+
+    private List<ChangeBatch> readSeat(FailedCommands failedCommands) throws Exception {
+        var filter = ChangeFilter.newBuilder().addEvents(7).setSection(0).addSeats(3);
+        return FeedFixture.readBatches(
+                replica.openReader(WatchRequest.newBuilder().setFilter(filter).setFailedCommands(failedCommands), 0),
+                100);
+    }
+
+    private static List<Status> listStatuses(List<ChangeBatch> batches) {
+        return batches.stream()
+                .flatMap(batch -> CartColumnReader.listCatalogChanges(batch).stream())
+                .map(change -> change.getResponse().getStatus())
+                .toList();
+    }
+}
