@@ -18,7 +18,7 @@ public interface EpochSupport {
 
     /**
      * Returns the timestamp through which this replica durably has all that the application keeps beside the state. A member is
-     * removed only if that is recent on f+1 members of the next epoch.
+     * removed, and f rises, only if that is recent on f+1 members of the next epoch.
      */
     default long getHistoryMicros() {
         return Long.MAX_VALUE;

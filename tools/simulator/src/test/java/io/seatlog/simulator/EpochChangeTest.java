@@ -512,6 +512,27 @@ class EpochChangeTest {
     }
 
     @Test
+    void maxFailuresRisesOnlyWhenEnoughMembersHaveTheHistory() {
+        runScript(1, () -> {
+            assertThat(requestChange(0, planMembers(0, 1, 2))).isInstanceOf(ChangeResult.Committed.class);
+            for (int memberId : List.of(1, 2)) {
+                getHost(memberId).historyMicros = 0;
+                getHost(memberId).startProcess();
+            }
+            advanceTime(10 * SECOND);
+
+            assertThat(getEpoch().maxFailures()).isZero();
+            assertThat(getProcess(0).getStatus().notices())
+                    .singleElement()
+                    .asString()
+                    .contains("must have the whole history, but these are down or still copy it: member-1, member-2");
+
+            getHost(1).historyMicros = Long.MAX_VALUE;
+            waitUntil(() -> getEpoch().maxFailures() == 1);
+        });
+    }
+
+    @Test
     void allMembersRestartBeforeTheFirstSnapshotOfAnEpoch() {
         runScript(3, () -> {
             requestChange(0, getEpoch().createSuccessor());

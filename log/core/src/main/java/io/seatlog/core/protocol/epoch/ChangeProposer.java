@@ -315,7 +315,8 @@ public final class ChangeProposer {
                     "no quorum would be left: the next epoch needs %d votes, but these members do not serve: %s"
                             .formatted(successor.getQuorumSize(), nameReplicas(missingMask)));
         }
-        if ((voterMask & ~continuingMask) != 0 && Integer.bitCount(current.historyMask) <= successor.maxFailures()) {
+        boolean needsCopies = (voterMask & ~continuingMask) != 0 || successor.maxFailures() > epoch.maxFailures();
+        if (needsCopies && Integer.bitCount(current.historyMask) <= successor.maxFailures()) {
             return Optional.of(
                     "%d members that stay must have the whole history, but these are down or still copy it: %s"
                             .formatted(
