@@ -161,15 +161,35 @@ final class EpochOptions {
         return !storedConfig.getReplicasById().equals(current.getReplicasById());
     }
 
-    /** Keeps the previous file, since comments are lost. */
+    /** Also writes a later epoch with the same members, and returns the exit code. */
+    int updateConfig(EpochView view) throws IOException {
+        if (view.config().getEpochNumber() == storedConfig.getEpochNumber()) {
+            return ExitCode.OK;
+        }
+        // A replica with the new file votes in no earlier epoch, which may still need it.
+        if (!view.hasStarted()) {
+            printError(
+                    "epoch %d has not started, so the file is unchanged. Keep every member running, and repeat the command."
+                            .formatted(view.epoch().getNumber()));
+            return ExitCode.OUTCOME_UNKNOWN;
+        }
+        writeConfig(view.config());
+        return ExitCode.OK;
+    }
+
     void saveConfig(ClusterConfig current) throws IOException {
         if (isOutdated(current)) {
-            Path file = ConnectionOptions.resolveConfigFile(configPath);
-            Path previous = resolvePreviousFile(file, storedConfig.getEpochNumber());
-            ConfigFile.copyConfig(file, previous);
-            ConfigFile.saveConfig(current, file);
-            getWriter().printf("Updated %s, and kept its previous content in %s.%n", file, previous.getFileName());
+            writeConfig(current);
         }
+    }
+
+    /** Keeps the previous file, since comments are lost. */
+    private void writeConfig(ClusterConfig current) throws IOException {
+        Path file = ConnectionOptions.resolveConfigFile(configPath);
+        Path previous = resolvePreviousFile(file, storedConfig.getEpochNumber());
+        ConfigFile.copyConfig(file, previous);
+        ConfigFile.saveConfig(current, file);
+        getWriter().printf("Updated %s, and kept its previous content in %s.%n", file, previous.getFileName());
     }
 
     PrintWriter getWriter() {

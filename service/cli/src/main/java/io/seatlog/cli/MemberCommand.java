@@ -42,7 +42,9 @@ final class MemberCommand {
         @Mixin
         private OutputOptions output;
 
-        @Option(names = "--update-config", description = "Write the current members into the cluster.toml.")
+        @Option(
+                names = "--update-config",
+                description = "Write the current epoch and its members into the cluster.toml.")
         private boolean updatesConfig;
 
         @Override
@@ -50,8 +52,9 @@ final class MemberCommand {
             return epochs.runOnCurrentEpoch(view -> {
                 printMembers(view);
                 if (updatesConfig) {
-                    epochs.saveConfig(view.config());
-                } else if (epochs.isOutdated(view.config())) {
+                    return epochs.updateConfig(view);
+                }
+                if (epochs.isOutdated(view.config())) {
                     epochs.printError("the configuration file has other members; pass --update-config");
                 }
                 return ExitCode.OK;

@@ -218,6 +218,10 @@ class MembershipTest {
         requireSuccess(
                 runCommand("member", "add", "lima=127.0.0.1", "--replace", "tokyo", "--base-port", findFreePort()));
         startVoter("lima");
+        requireSuccess(runCommand("member", "list", "--update-config"));
+        assertThat(ConfigFile.loadConfig(deployment.configFile).getEpochNumber())
+                .as("that of the promotion")
+                .isEqualTo(5);
         requireSuccess(runCommand("member", "remove", "sydney"));
         stopServer("sydney");
         stopServer("tokyo");

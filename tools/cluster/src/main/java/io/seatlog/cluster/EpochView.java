@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -27,7 +26,6 @@ import java.util.stream.Stream;
  * @param answers by member ID
  */
 public record EpochView(Epoch epoch, ClusterConfig config, Map<Integer, Answer> answers) {
-    private static final Set<String> SERVING_STATES = Set.of("SERVING", "OVERLOADED");
 
     /** @param failure OK if {@code status} is the member's answer */
     public record Answer(EpochStatus status, Status failure) {}
@@ -69,11 +67,17 @@ public record EpochView(Epoch epoch, ClusterConfig config, Map<Integer, Answer> 
                 .toList();
     }
 
+    /** Whether a replica has executed beyond the start of {@link #epoch}, which takes a quorum of its members. */
+    public boolean hasStarted() {
+        return answers.values().stream().anyMatch(answer -> EpochAdmin.hasStarted(answer.status, epoch));
+    }
+
     /** Returns the IDs of the members that serve commands in {@link #epoch}. */
     List<Integer> listServingIds() {
         return getReplicas().keySet().stream()
                 .filter(id -> getAnswer(id).status.getEpoch().getNumber() == epoch.getNumber()
-                        && SERVING_STATES.contains(getAnswer(id).status.getState()))
+                        && EpochAdmin.SERVING_STATES.contains(
+                                getAnswer(id).status.getState()))
                 .toList();
     }
 
