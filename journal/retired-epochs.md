@@ -31,6 +31,17 @@ another member, so that a TLS handshake fails each second: these links use the b
 
 Take all members of an epoch, with disks and configurations from before its end, no packet from a later member, and a client that has never seen a later epoch.
 Every input of those replicas and that client also occurs after a power loss of a cluster that never changed, which must serve. So no protocol can refuse this case
-without state outside the cluster. It needs more than f disks of that epoch to be rolled back or lost, which is beyond the fault model.
+without state outside the cluster. It needs more than f disks of that epoch to be rolled back or lost.
+
+After growth, that can be within the current f. [Two more rules](learners-epoch-revives.md) cover every such case in which one of the epoch's members is still a member and has an intact disk.
+Otherwise the argument above holds: after growth from one replica to three, one old image of that machine is enough. Two more ideas fail on paper:
+
+- Asking the learners protects only the epoch that names them. The epoch before it would have to name replicas that nobody had planned yet.
+- A counter outside the data directory is the `epoch` in `cluster.toml`, and an image of the machine has both. Only a witness on another machine would differ, and a single replica has none.
 
 A machine that is restored with its memory has no start at which to wait. It serves until the first notice arrives.
+
+## Readers
+
+A reader ignored `Seatlog-Min-Epoch`; the independent check (a model) found that. It also followed any serving voter, so old images that kept their member IDs could feed it a retired state.
+It now refuses a client that knows a later epoch than it has heard of, and follows no voter that reports an earlier one. `ReaderMembershipTest` shows both.

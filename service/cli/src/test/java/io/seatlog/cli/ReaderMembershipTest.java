@@ -21,6 +21,10 @@ import io.seatlog.server.SeatServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,6 +108,30 @@ class ReaderMembershipTest {
 
         try (ReadReplica reader = startReader(config)) {
             sellSeat(reader, 1);
+            assertThat(readMap(reader, 2).body()).doesNotContain("the client knows");
+            assertThat(readMap(reader, 3).body()).contains("is in epoch 2, but the client knows epoch 3");
+        }
+    }
+
+    @Test
+    void readerFollowsNoVoterOfAnEarlierEpochThanItKnows() throws Exception {
+        deployment = TestDeployment.createPlaintext(directory);
+        deployment.initializeReplicas();
+        for (String name : TestDeployment.NAMES) {
+            startServer(name);
+        }
+        TestDeployment.requireSuccess(runCommand("status", "--wait", "2m"));
+
+        try (ReadReplica reader =
+                startReader(deployment.config.withEpoch(2, deployment.config.getReplicasById(), 1, 1))) {
+            var address = new ReplicaConfig(
+                    "edge", ReplicaConfig.DEFAULT_HOST, 1, reader.getGrpcPort(), reader.getHttpPort());
+            try (var admin = new AdminConnection(address, ClientCredentials.PLAINTEXT)) {
+                while (!admin.fetchStatus(TIMEOUT).toString().contains("SERVING in the earlier epoch 1")) {
+                    assertThat(readMap(reader, 2).statusCode()).isEqualTo(503);
+                    Thread.sleep(100);
+                }
+            }
         }
     }
 
@@ -185,6 +213,18 @@ class ReaderMembershipTest {
                     Thread.sleep(20);
                 }
             }
+        }
+    }
+
+    private HttpResponse<String> readMap(ReadReplica reader, long minEpochNumber)
+            throws IOException, InterruptedException {
+        var request = HttpRequest.newBuilder(URI.create("http://%s:%d/v1/seat-map?seatCount=4"
+                        .formatted(ReplicaConfig.DEFAULT_HOST, reader.getHttpPort())))
+                .header("seatlog-min-epoch", deployment.config.clusterId() + "/" + minEpochNumber)
+                .build();
+        try (var client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
         }
     }
 

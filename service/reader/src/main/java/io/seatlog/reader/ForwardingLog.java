@@ -11,6 +11,7 @@ import io.seatlog.command.Command;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.FutureRequestId;
 import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.ResultsBuilder;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +72,8 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
     private final AtomicLong pendingBytes = new AtomicLong();
     private final BatchReader batchReader = new BatchReader();
     private volatile boolean isAccessDenied;
+    /** Only the executor writes it. */
+    private volatile Voters voters;
 
     // This object's lock guards these.
     private List<Submission> unsentSubmissions = new ArrayList<>();
@@ -78,7 +82,7 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
 
     // Only the executor uses these.
     private final Set<VoterClients> retiredClients = new HashSet<>();
-    private Voters voters;
+
     private VoterClients clients;
     private long connectNanos = System.nanoTime();
 
@@ -94,8 +98,9 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
     synchronized void setVoters(Voters newVoters) {
         if (!isClosed) {
             executor.execute(() -> {
-                if (!newVoters.equals(voters)) {
-                    voters = newVoters;
+                boolean hasOtherReplicas = !newVoters.replicas().equals(voters.replicas());
+                voters = newVoters;
+                if (hasOtherReplicas) {
                     reconnectClients();
                 }
             });
@@ -156,7 +161,11 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
     @Override
     public LogStatus getStatus() {
         LogStatus status = clock.getStatus();
-        return isClosed ? new LogStatus(LogStatus.State.STOPPING, List.of(), status.metrics()) : status;
+        Map<Metric, Long> metrics = new HashMap<>(status.metrics());
+        metrics.put(Metric.EPOCH, voters.epochNumber());
+        return isClosed
+                ? new LogStatus(LogStatus.State.STOPPING, List.of(), metrics)
+                : new LogStatus(status.state(), status.suspectedReplicas(), metrics, status.notices());
     }
 
     @Override

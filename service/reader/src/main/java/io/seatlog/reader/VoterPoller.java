@@ -222,7 +222,15 @@ final class VoterPoller implements AutoCloseable {
         long roundTripNanos = System.nanoTime() - startNanos;
         // The follower must know the cluster version before it uses this voter.
         directory.addEpoch(status.getEpoch());
-        recordAnswer(voter, isServing ? connection : null, roundTripNanos, status.getState());
+        long epochNumber = status.getEpoch().getNumber();
+        // Old images of an earlier epoch's members would feed a retired state.
+        boolean isOutdated =
+                status.hasEpoch() && epochNumber < directory.getVoters().epochNumber();
+        recordAnswer(
+                voter,
+                isServing && !isOutdated ? connection : null,
+                roundTripNanos,
+                isOutdated ? status.getState() + " in the earlier epoch " + epochNumber : status.getState());
     }
 
     private synchronized void recordAnswer(

@@ -8,17 +8,18 @@ import java.util.Map;
 import java.util.Set;
 
 /** The voting members of one epoch. */
-record Voters(List<ReplicaConfig> replicas, int maxFailures) {
+record Voters(long epochNumber, List<ReplicaConfig> replicas, int maxFailures) {
     /**
      * Returns those of {@code epoch}, unless {@code config} is from a later one. With the same number, it can list learners and omit
      * voters. An address in {@code config} takes precedence, as it does on a voter.
      */
     static Voters selectLatest(ClusterConfig config, Epoch epoch) {
         if (epoch.getNumber() < config.getEpochNumber()) {
-            return new Voters(config.replicas(), config.getMaxFailures());
+            return new Voters(config.getEpochNumber(), config.replicas(), config.getMaxFailures());
         }
         Map<Integer, ReplicaConfig> configured = config.getReplicasById();
         return new Voters(
+                epoch.getNumber(),
                 epoch.getMembersList().stream()
                         .map(member -> configured.getOrDefault(
                                 member.getId(),

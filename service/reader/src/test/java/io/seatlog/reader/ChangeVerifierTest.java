@@ -29,6 +29,7 @@ class ChangeVerifierTest {
 
     private static Voters createVoters(String... names) {
         return new Voters(
+                1,
                 Stream.of(names)
                         .map(name -> new ReplicaConfig(name, "localhost", 1, 2, 3))
                         .toList(),

@@ -261,7 +261,7 @@ class ReadReplicaTest {
     @Test
     void stoppingReaderAnswersItsAdmittedCommands() throws Exception {
         var clock = new ReaderClock(1, System::currentTimeMillis, System::nanoTime);
-        var voters = new Voters(cluster.config.replicas(), cluster.config.getMaxFailures());
+        var voters = new Voters(1, cluster.config.replicas(), cluster.config.getMaxFailures());
         var log = new ForwardingLog(voters, () -> ClientCredentials.PLAINTEXT, clock);
         List<Outcome> outcomes = new CopyOnWriteArrayList<>();
         Runnable submitHold = () -> {

@@ -26,7 +26,7 @@ public final class EpochCheck implements ServerInterceptor {
         this.log = log;
     }
 
-    /** Returns null unless {@code header} names this cluster and a later epoch. A read replica has no epoch, and accepts any. */
+    /** Returns null unless {@code header} names this cluster and a later epoch. A read replica has the latest epoch that it has heard of. */
     public @Nullable String findRefusal(@Nullable String header) {
         Long minNumber =
                 header != null && header.startsWith(prefix) ? Longs.tryParse(header.substring(prefix.length())) : null;
