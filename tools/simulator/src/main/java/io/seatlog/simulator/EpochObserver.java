@@ -47,6 +47,8 @@ final class EpochObserver {
     final long[] loggedEpochNumbers = new long[EpochCluster.MAX_HOST_COUNT];
 
     private final Context context;
+    /** By host, the disk on which it has last logged that it is a voter, and has never rejoined its epoch. */
+    private final Map<Integer, SimulatedDisk> founderDisks = new HashMap<>();
     /** By host, the last report of a final state. */
     private final Map<Integer, Report> reports = new HashMap<>();
 
@@ -93,9 +95,30 @@ final class EpochObserver {
                     isFounder && started.seal().learnerNonces().containsKey(host.index) ? 1 : 0);
             loggedEpochNumbers[host.index] = record.epoch().number();
             checkStateIsKept(host, started);
+            if (!isFounder && host.disk.equals(founderDisks.get(host.index))) {
+                throw new Violation(
+                        Violation.Property.FOUNDING,
+                        "R%d must rejoin epoch %d, although its disk is current",
+                        host.index,
+                        record.epoch().number());
+            }
             coverage.addCount(Event.STARTED_WITHOUT_STATE, started.hasState() ? 0 : 1);
             reachedMask &= ~(1 << host.index);
             reportStep(host, Event.START_SYNCED);
+        }
+        recordFounder(host, record);
+    }
+
+    private void recordFounder(Machine host, Envelope record) {
+        for (Message message : record.messages()) {
+            if (message instanceof Message.MembershipState state) {
+                boolean isFounder = state.diskState() == DiskState.CURRENT
+                        && state.rejoinThrough() == 0
+                        && epochs.listEpochs()
+                                .get((int) record.epoch().number() - 1)
+                                .hasMember(host.index);
+                founderDisks.compute(host.index, (_, _) -> isFounder ? host.disk : null);
+            }
         }
     }
 
