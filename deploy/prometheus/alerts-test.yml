@@ -206,7 +206,18 @@ tests:
       - {series: 'seatlog_deduplication_limit_bytes{job="seatlog", instance="a"}', values: 48x60}
       - {series: 'seatlog_deduplication_bytes{job="seatlog", instance="b"}', values: 30x60}
       - {series: 'seatlog_deduplication_limit_bytes{job="seatlog", instance="b"}', values: 48x60}
+      - {series: 'seatlog_catalog_bytes{job="seatlog", instance="a"}', values: 20x60}
+      - {series: 'seatlog_catalog_limit_bytes{job="seatlog", instance="a"}', values: 36x60}
+      - {series: 'seatlog_catalog_bytes{job="seatlog", instance="b"}', values: 34x60}
+      - {series: 'seatlog_catalog_limit_bytes{job="seatlog", instance="b"}', values: 36x60}
     alert_rule_test:
+      - alertname: SeatlogCatalogMemory
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: b, severity: warning}
+            exp_annotations:
+              summary: The catalog nears its limit, where new carts and events are refused.
+              runbook: docs/catalog.md#memory
       - alertname: SeatlogDeduplicationMemory
         eval_time: 5m
         exp_alerts:

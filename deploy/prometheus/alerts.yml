@@ -132,6 +132,14 @@ groups:
           summary: A majority of the replicas' clocks differs from cluster time by more than 1 s, or did so in the last 5 minutes.
           runbook: docs/operations.md#wrong-clock
 
+      - alert: SeatlogCatalogMemory
+        expr: seatlog_catalog_bytes{job="seatlog"} / seatlog_catalog_limit_bytes > 0.9
+        labels:
+          severity: warning
+        annotations:
+          summary: The catalog nears its limit, where new carts and events are refused.
+          runbook: docs/catalog.md#memory
+
       - alert: SeatlogDeduplicationMemory
         expr: seatlog_deduplication_bytes{job="seatlog"} / seatlog_deduplication_limit_bytes > 0.9
         labels:

@@ -12,6 +12,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
+import io.seatlog.command.ResultsBuilder;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.message.EnvelopeDecoder;
@@ -219,6 +220,17 @@ public final class Replica implements CommandLog, AutoCloseable {
     @Override
     public void submitRetries(Batch commands, Consumer<Results> listener) {
         submitIfRunning(commands, listener, pipeline::submitRetries);
+    }
+
+    /**
+     * Returns the first results of those commands that have executed here, without proposing any. It finds none unless this replica
+     * serves, and its executor answers within a second.
+     */
+    public CompletableFuture<Results> findResults(Batch commands) {
+        Results noResults = new ResultsBuilder().buildResults();
+        return getStatus().state().isServing()
+                ? pipeline.findResults(commands).completeOnTimeout(noResults, 1, TimeUnit.SECONDS)
+                : CompletableFuture.completedFuture(noResults);
     }
 
     private void submitIfRunning(

@@ -20,6 +20,7 @@ import io.seatlog.feed.ChangeBlock;
 import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.backup.BackupParts;
 import io.seatlog.server.feed.StateReplayer;
+import io.seatlog.server.memory.MemoryAccount;
 import io.seatlog.server.metrics.MetricsExporter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,7 +69,7 @@ final class FeedFollower {
     private final @Nullable Endpoint upstreamReader;
     private final ChangeVerifier verifier;
     private final BackupCache backups;
-    private final HeapGate heapGate;
+    private final MemoryAccount memory;
     private final AtomicLong loadCount = new AtomicLong();
     private final AtomicLong failureCount = new AtomicLong();
     private volatile boolean isCorrupted;
@@ -102,7 +103,7 @@ final class FeedFollower {
             @Nullable Endpoint upstreamReader,
             ChangeVerifier verifier,
             BackupCache backups,
-            HeapGate heapGate) {
+            MemoryAccount memory) {
         this.config = config;
         this.inventory = inventory;
         this.directory = directory;
@@ -112,7 +113,7 @@ final class FeedFollower {
         this.upstreamReader = upstreamReader;
         this.verifier = verifier;
         this.backups = backups;
-        this.heapGate = heapGate;
+        this.memory = memory;
         inventory.setCorruptionHandler(_ -> {
             isCorrupted = true;
             clock.withdrawState();
@@ -153,9 +154,19 @@ final class FeedFollower {
         }
     }
 
+    /** A reader that ran out of memory would drop its forwarded commands, and download a backup again after each restart. */
+    private void checkBackupSize() throws IOException {
+        memory.checkCapacity(backupCatalogSeats);
+        memory.checkStateBytes("the backup has", backupBytes);
+    }
+
+    private void checkStateSize() throws IOException {
+        memory.checkStateBytes("the state takes", inventory.getAllocatedBytes());
+    }
+
     private void followNextSource() throws IOException, StatusException, InterruptedException {
-        heapGate.checkCapacity(backupCatalogSeats, backupBytes);
-        heapGate.checkState();
+        checkBackupSize();
+        checkStateSize();
         if (upstreamReader != null && replayer != null && !hasUpstreamFailed) {
             hasUpstreamFailed = true;
             sourceName = upstreamReader.host() + ":" + upstreamReader.port();
@@ -253,7 +264,7 @@ final class FeedFollower {
                 config.getSeatCount());
         backupCatalogSeats = BackupFile.getCatalogSeats(header);
         backupBytes = Files.size(parts.getFile().path());
-        heapGate.checkCapacity(backupCatalogSeats, backupBytes);
+        checkBackupSize();
         isCorrupted = false;
         inventory.getSeats().growSeats(header.getSeatCount());
         var loaded = new StateReplayer(inventory, header, parts);
@@ -301,7 +312,7 @@ final class FeedFollower {
             clock.addClusterTime(item.clusterMicros());
             directory.requireSupportedVersion();
             inventory.getSeats().growSeats(directory.getSeatCount());
-            heapGate.checkState();
+            checkStateSize();
             awaitConfirmation();
             long applyStartNanos = System.nanoTime();
             clock.getCompleteTimes().addSample(item.prepared().block().throughMicros(), item.completeMicros());

@@ -22,6 +22,8 @@ import io.seatlog.server.http.Route;
 import io.seatlog.server.map.SeatMapReader;
 import io.seatlog.server.map.SeatMapRoute;
 import io.seatlog.server.map.SeatMapService;
+import io.seatlog.server.memory.HeapShares;
+import io.seatlog.server.memory.MemoryAccount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,9 +101,11 @@ public final class ReadReplica implements AutoCloseable {
                 resources.register(feed::close);
                 voters.addListener(feed::setVoters);
             }
-            var heapGate = new HeapGate(inventory, heapBytes, feed == null ? 0 : feed.getMaxRetainedBytes());
-            resources.register(heapGate::close);
-            heapGate.checkCapacity(config.getCatalogSeats(), 0);
+            long feedBytes = feed == null ? 0 : feed.getMaxRetainedBytes();
+            var memory =
+                    new MemoryAccount(inventory, () -> HeapShares.computeReaderShares(inventory, heapBytes, feedBytes));
+            resources.register(memory::close);
+            memory.checkCapacity(config.getCatalogSeats());
             var log = new ForwardingLog(voters.getVoters(), credentials, clock);
             resources.register(log::close);
             voters.addListener(log::setVoters);
@@ -154,7 +158,7 @@ public final class ReadReplica implements AutoCloseable {
                     options.upstreamReader(),
                     verifier,
                     backups,
-                    heapGate);
+                    memory);
             follower.registerMetrics(frontEnd.getMetrics());
             return new ReadReplica(resources, frontEnd, follower);
         } catch (IOException | RuntimeException exception) {

@@ -2,7 +2,6 @@ package io.seatlog.server;
 
 import com.google.common.collect.Maps;
 import io.seatlog.api.readers.ReaderStatus;
-import io.seatlog.catalog.state.Catalog;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.Epoch;
@@ -12,7 +11,6 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.replica.Replica;
-import io.seatlog.server.catalog.CatalogGate;
 import io.seatlog.server.catalog.ReplicaStateClock;
 import io.seatlog.server.catalog.SalesMetrics;
 import io.seatlog.server.catalog.ViewReader;
@@ -49,7 +47,6 @@ import org.jspecify.annotations.Nullable;
 /** What a replica serves from its own state, without the log: maps, events, the change feed and the live page. */
 final class ReadSide implements AutoCloseable {
     private final int memberId;
-    private final Catalog catalog;
     private final ExecutionProgress progress;
     private final ChangeFeed feed;
     private final FeedServices feedServices;
@@ -70,15 +67,12 @@ final class ReadSide implements AutoCloseable {
     private volatile LongSupplier readClusterMicros = () -> System.currentTimeMillis() * 1000;
 
     private volatile LongSupplier readPresentMicros = readClusterMicros;
-    private volatile int replicaCount;
 
     /** The epoch for which the feed is connected. Only the sampler uses it. */
     private long epochNumber;
 
     ReadSide(ClusterConfig config, String name, Path dataDirectory, Inventory inventory) {
         memberId = config.getMemberId(name);
-        catalog = inventory.getCatalog();
-        replicaCount = config.getReplicaNames().size();
         progress = new ExecutionProgress(ClusterConfig.MAX_REPLICA_COUNT);
         feed = FeedServices.createFeed(config, dataDirectory);
         var feedHost = new ReplicaFeedHost(
@@ -134,7 +128,7 @@ final class ReadSide implements AutoCloseable {
 
     /** Returns the log through which the front end must submit. */
     CommandLog guardLog(CommandLog log) {
-        return new CatalogGate(new FeedGate(log, feed), catalog::getUsedExcessBytes, () -> replicaCount);
+        return new FeedGate(log, feed);
     }
 
     List<GrpcService> listServices() {
@@ -191,8 +185,7 @@ final class ReadSide implements AutoCloseable {
             // A learner can leave at any time, so its feed counts as no copy.
             connectPeers(Maps.filterKeys(replicas, epoch::hasMember), epoch.maxFailures());
         }
-        replicaCount = epoch.members().size();
-        return replicaCount;
+        return epoch.members().size();
     }
 
     private void takeSample(CommandLog log, int replicaCount, FrontEnd frontEnd) {

@@ -3,6 +3,7 @@ package io.seatlog.server;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.catalog.state.Inventory;
+import io.seatlog.command.CommandLog;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Metric;
 import io.seatlog.config.ClusterConfig;
@@ -28,6 +29,9 @@ import io.seatlog.server.http.Route;
 import io.seatlog.server.membership.MemberDirectory;
 import io.seatlog.server.membership.MembersService;
 import io.seatlog.server.membership.ServerEpochSupport;
+import io.seatlog.server.memory.AccountedLog;
+import io.seatlog.server.memory.HeapShares;
+import io.seatlog.server.memory.MemoryAccount;
 import io.seatlog.server.metrics.TimingService;
 import io.seatlog.server.warmup.Warmup;
 import io.seatlog.storage.WrongOwnerException;
@@ -48,7 +52,7 @@ public final class SeatServer implements AutoCloseable {
     private final Replica replica;
     private final FrontEnd frontEnd;
     private final ReadSide readSide;
-    private final SpareHeapMonitor heapMonitor;
+    private final MemoryAccount memory;
     private final Warmup warmup;
 
     private SeatServer(
@@ -57,15 +61,17 @@ public final class SeatServer implements AutoCloseable {
             Warmup warmup,
             FrontEnd frontEnd,
             ReadSide readSide,
-            SpareHeapMonitor heapMonitor) {
-        this.heapMonitor = heapMonitor;
+            MemoryAccount memory,
+            CommandLog log) {
+        this.memory = memory;
         this.warmup = warmup;
         this.replica = replica;
         this.frontEnd = frontEnd;
         this.readSide = readSide;
         readSide.registerMetrics(frontEnd.getMetrics());
+        memory.registerMetrics(frontEnd.getMetrics());
         frontEnd.getMetrics().addCollector(() -> TimingService.collectMetrics(replica.getPhaseTimes()));
-        readSide.startSampling(readSide.guardLog(warmup.getGatedLog()), replica, members, frontEnd);
+        readSide.startSampling(log, replica, members, frontEnd);
     }
 
     /**
@@ -205,6 +211,12 @@ public final class SeatServer implements AutoCloseable {
             }
         });
         new FixedKeysFile(config, name, dataDirectory).saveValues();
+        var memory = new MemoryAccount(
+                inventory,
+                () -> HeapShares.computeVoterShares(
+                        inventory,
+                        replica.getStatus(),
+                        replica.getEpoch().members().size()));
         try {
             var members = new MemberDirectory(config, replica::getEpoch);
             var membersService = new MembersService(config, name, replica, members, epochSupport);
@@ -234,11 +246,13 @@ public final class SeatServer implements AutoCloseable {
                     security,
                     config.clusterId());
             var warmup = new Warmup(replica, config, dataDirectory, SeatServer::startNewServer);
-            FrontEnd frontEnd = FrontEnd.start(readSide.guardLog(warmup.getGatedLog()), options, routes);
+            var log = new AccountedLog(
+                    readSide.guardLog(warmup.getGatedLog()), replica::findResults, inventory.getCatalog(), memory);
+            FrontEnd frontEnd = FrontEnd.start(log, options, routes);
             warmup.start(replica::announceWarm);
-            return new SeatServer(
-                    replica, members, warmup, frontEnd, readSide, new SpareHeapMonitor(replica::getStatus));
+            return new SeatServer(replica, members, warmup, frontEnd, readSide, memory, log);
         } catch (IOException | RuntimeException exception) {
+            memory.close();
             readSide.prepareStop();
             replica.close();
             readSide.close();
@@ -291,7 +305,7 @@ public final class SeatServer implements AutoCloseable {
             replica.close();
         } finally {
             warmup.stop();
-            heapMonitor.close();
+            memory.close();
             readSide.close();
             frontEnd.close();
         }

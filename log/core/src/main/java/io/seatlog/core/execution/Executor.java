@@ -107,7 +107,7 @@ public final class Executor {
         this.output = output;
         ownResults = new OwnResults(config.retryWindowMicros(), output);
         applier = new CommandApplier(stateMachine, config.retryWindowMicros(), config.identity(), helpers);
-        resultRecorder = new ResultRecorder(applier);
+        resultRecorder = new ResultRecorder(applier, () -> this.config.heap().getMaxRecordedBytes());
         resetGraph(null);
         if (hasState && config.getEpoch().clusterVersion() != Epoch.FIRST_CLUSTER_VERSION) {
             announceEpoch();
@@ -171,6 +171,10 @@ public final class Executor {
                 queueJoiner.addAttempt(
                         new RetryJoiner.Attempt(sequence, commands, timestamp, () -> sequence < firstQueuedSequence));
             case ExecutorInput.RetriesDequeued(long firstSequence) -> firstQueuedSequence = firstSequence;
+            case ExecutorInput.FindResults find ->
+                find.listener()
+                        .accept(applier.findDuplicates(new OrderedBatch(find.commands(), find.timestamp(), null))
+                                .results());
             case ExecutorInput.StartCapture(CapturePlan plan) -> startCapture(plan);
             case ExecutorInput.ShareTable _ -> {
                 if (capture != null) {
@@ -276,7 +280,9 @@ public final class Executor {
 
     /** Returns null if the whole table is to be captured. A small one is not worth a longer log. */
     private @Nullable ResultDelta takeResultDelta(TableMode mode) {
-        if (mode == TableMode.WHOLE || applier.getTableBytes() <= config.heap().maxSavedTableBytes()) {
+        if (mode == TableMode.WHOLE
+                || resultRecorder.hasOverflowed()
+                || applier.getTableBytes() <= config.heap().maxSavedTableBytes()) {
             resultRecorder.clearResults();
             return null;
         }

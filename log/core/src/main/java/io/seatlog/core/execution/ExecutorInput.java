@@ -1,10 +1,12 @@
 package io.seatlog.core.execution;
 
 import io.seatlog.command.Batch;
+import io.seatlog.command.Results;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.TimestampVector;
+import java.util.function.Consumer;
 
 /** What the protocol tells the executor, in order, and only once it is durable. */
 public sealed interface ExecutorInput {
@@ -38,6 +40,14 @@ public sealed interface ExecutorInput {
 
     /** No {@link RetryQueued} below {@code firstSequence} waits any longer. */
     record RetriesDequeued(long firstSequence) implements ExecutorInput {}
+
+    /**
+     * Asks for the stored results of those commands that have executed. Changes no state, and so needs no order.
+     *
+     * @param timestamp the cluster time at which the expiry of their request IDs is judged
+     * @param listener called once, on the executor's thread
+     */
+    record FindResults(Batch commands, long timestamp, Consumer<Results> listener) implements ExecutorInput {}
 
     /** Requests the {@link CapturedPart}s of a checkpoint. Ends an earlier capture, as {@link RestoreSnapshot} does. */
     record StartCapture(CapturePlan plan) implements ExecutorInput {}

@@ -10,6 +10,7 @@ import io.seatlog.core.model.InstanceId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 
 /**
  * Encodes the first results since the last capture. See journal/request-ids-once.md.
@@ -30,19 +31,31 @@ public final class ResultRecorder {
     }
 
     private final CommandApplier applier;
+    private final LongSupplier getMaxBytes;
     private final ByteWriter openBlock = new ByteWriter(256);
     private final ByteWriter entries = new ByteWriter(256);
     private final ResultEntries encoder = new ResultEntries();
     private final List<ResultDelta.Block> blocks = new ArrayList<>();
     private OptionalLong baseWatermark = OptionalLong.empty();
+    private boolean hasOverflowed;
     private long oldestTimestamp;
     private long newestTimestamp;
 
-    ResultRecorder(CommandApplier applier) {
+    /** @param getMaxBytes returns the limit of the results, which are a copy of those in the table */
+    ResultRecorder(CommandApplier applier, LongSupplier getMaxBytes) {
         this.applier = applier;
+        this.getMaxBytes = getMaxBytes;
+    }
+
+    /** Whether it has dropped its results, so that the next capture needs the whole table. */
+    boolean hasOverflowed() {
+        return hasOverflowed;
     }
 
     void addResults(long epochNumber, InstanceId id, Results results) {
+        if (hasOverflowed) {
+            return;
+        }
         entries.truncate(0);
         encoder.writeEntries(results, entries);
         if (entries.getLength() > 0) {
@@ -61,6 +74,10 @@ public final class ResultRecorder {
         openBlock.writeBytes(entries.getArray(), 0, entries.getLength());
         if (openBlock.getLength() >= BLOCK_BYTES) {
             closeBlock();
+            if (blocks.stream().mapToLong(block -> block.content().length).sum() > getMaxBytes.getAsLong()) {
+                clearResults();
+                hasOverflowed = true;
+            }
         }
     }
 
@@ -95,6 +112,7 @@ public final class ResultRecorder {
         openBlock.truncate(0);
         blocks.clear();
         baseWatermark = OptionalLong.empty();
+        hasOverflowed = false;
     }
 
     /** @throws io.seatlog.command.CorruptedStateException if the block is damaged */

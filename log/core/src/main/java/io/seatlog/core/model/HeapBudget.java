@@ -34,8 +34,14 @@ public record HeapBudget(
     /** A capture keeps the table's chunks until they are written or sent, by when up to the table divided by this has expired. */
     private static final int CAPTURED_TABLE_DIVISOR = 4;
 
+    /** The request IDs keep this fraction of their limit, whatever the size of the state. */
+    private static final int MIN_TABLE_DIVISOR = 4;
+
     /** Expires within 14 s at 600,000 commands/s. */
     private static final long MAX_EXPIRED_TABLE_BYTES = 256L << 20;
+
+    private static final long MIN_RECORDED_BYTES = 4L << 20;
+
     /** About 14,000 commands/s at the default retry window. */
     private static final long MAX_SAVED_TABLE_BYTES = 32L << 20;
 
@@ -157,9 +163,10 @@ public record HeapBudget(
 
         // A result in flight is also on its way to the client.
         long tableBytes = (long) (remainingBytes / (1 + 1.0 / CAPTURED_TABLE_DIVISOR + 2.0 / IN_FLIGHT_DIVISOR));
-        // Earlier releases limited the table to half of the heap.
-        long storedTableBytes =
-                Math.min(heapBytes / 2 + heapBytes / 2 / TABLE_EXCESS_DIVISOR, heapBytes - FIXED_BYTES - stateBytes);
+        // Earlier releases limited the table to half of the heap. A very large heap admits more.
+        long storedLimitBytes = Math.max(heapBytes / 2, tableBytes);
+        long storedTableBytes = Math.min(
+                storedLimitBytes + storedLimitBytes / TABLE_EXCESS_DIVISOR, heapBytes - FIXED_BYTES - stateBytes);
         return new HeapBudget(
                 Math.min(MAX_RETENTION_BYTES, instanceBytes / 2),
                 storeBytes,
@@ -187,6 +194,11 @@ public record HeapBudget(
         return reserveBytes / 2;
     }
 
+    /** Returns how much of the table's limit the state may take, so that a full state still leaves room for commands. */
+    public static long computeMaxExcessBytes(long limitBytes) {
+        return limitBytes - limitBytes / MIN_TABLE_DIVISOR;
+    }
+
     /** Whether only a replica with a higher limit can have admitted a table of {@code tableBytes}. */
     public boolean isTableOversized(long tableBytes) {
         return isTableOversized(tableBytes, maxDeduplicationBytes);
@@ -209,6 +221,11 @@ public record HeapBudget(
     /** Returns how much of the expired table may stay on the heap for a peer or a backup. */
     public long getMaxExpiredTableBytes() {
         return Math.min(MAX_EXPIRED_TABLE_BYTES, maxDeduplicationBytes / CAPTURED_TABLE_DIVISOR);
+    }
+
+    /** Returns the limit of the results that wait for the next capture. They share the room of a captured table. */
+    public long getMaxRecordedBytes() {
+        return Math.max(MIN_RECORDED_BYTES, maxDeduplicationBytes / CAPTURED_TABLE_DIVISOR / 2);
     }
 
     /** Returns the limit of all queues to peers together. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapBudgetTest {
     @ParameterizedTest
@@ -45,6 +46,14 @@ class HeapBudgetTest {
         assertThatNoException().isThrownBy(() -> budget.storedLimits().checkTable(tableMib << 20));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> budget.storedLimits().checkTable((heapMib * 3 / 5) << 20));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {512, 4_096, 32_768, 131_072})
+    void startsWithEveryTableThatItAdmits(long heapMib) {
+        var budget = HeapBudget.divideHeap(heapMib << 20, 1 << 20, 96 << 20, 17);
+        assertThatNoException()
+                .isThrownBy(() -> budget.storedLimits().checkTable(budget.maxDeduplicationBytes() / 8 * 9));
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.Executor;
+import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.ExecutorOutput;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.model.CoreConfig;
@@ -90,6 +91,14 @@ public final class Pipeline implements CommandLog {
     @Override
     public void submitRetries(Batch commands, Consumer<Results> listener) {
         protocol.submitCommands(commands, true, phases.trackSubmission(listener));
+    }
+
+    /** Completes on the executor's thread, with the first results of those commands that have executed here. */
+    public CompletableFuture<Results> findResults(Batch commands) {
+        var results = new CompletableFuture<Results>();
+        executor.addInputs(
+                List.of(new ExecutorInput.FindResults(commands, protocol.readClusterMicros(), results::complete)));
+        return results;
     }
 
     @Override

@@ -232,7 +232,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         // The old deltas' memory is freed before the channels and indexes take theirs.
         compactor.compactRestoredCarts();
         tables.carts.store.cells.releaseUnusedPages();
-        tables.counts.finishRestore();
+        IndexRebuilder.finishCounts(tables.counts);
         tables.events.finishRestore();
         tables.reservations.restoreReservations(tables.events);
         cleaner.restartCleanup();
@@ -282,16 +282,6 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     @Override
     public long getExcessBytes() {
         return Math.max(0, size.getAllocatedBytes() - getMaxStateBytes().orElseThrow());
-    }
-
-    /** Returns the heap that the tables take. */
-    public long getAllocatedBytes() {
-        return size.getAllocatedBytes();
-    }
-
-    /** Like {@link #getExcessBytes}, with what the held carts can still allocate. */
-    public long getUsedExcessBytes() {
-        return Math.max(0, size.getTotalBytes() - getMaxStateBytes().orElseThrow());
     }
 
     /** Includes every command whose result is known. Any thread may call this, and it does not block. */

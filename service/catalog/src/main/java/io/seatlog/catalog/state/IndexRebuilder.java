@@ -69,6 +69,10 @@ final class IndexRebuilder {
         }
     }
 
+    static void finishCounts(LimitCounts counts) {
+        IntStream.range(0, counts.getSegmentCount()).parallel().forEach(counts::finishRestore);
+    }
+
     /** Empties the partition, and returns the sum of its values. */
     private long applyPartition(List<CartPartitioner> partitioners, int partition) {
         partitioners.forEach(partitioner -> takeSeats(partitioner.soldItems[partition]));

@@ -7,7 +7,6 @@ import io.seatlog.command.RecordTable;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * The bought seats of each (owner, limit group), under the owner's key. They outlive transfers and archiving, unlike the {@link HeldCharges}.
@@ -173,12 +172,14 @@ final class LimitCounts implements RecordTable {
         }
     }
 
-    /** Frees the counts that the restored deltas have for groups which have retired since. */
-    void finishRestore() {
-        IntStream.range(0, segments.length).parallel().forEach(index -> {
-            removeObsoleteCounts(segments[index]);
-            shrinkSegment(index);
-        });
+    int getSegmentCount() {
+        return segments.length;
+    }
+
+    /** Frees the counts that the restored deltas have for groups which have retired since. Threads may pass different segments. */
+    void finishRestore(int segmentIndex) {
+        removeObsoleteCounts(segments[segmentIndex]);
+        shrinkSegment(segmentIndex);
     }
 
     private void removeObsoleteCounts(long[] segment) {

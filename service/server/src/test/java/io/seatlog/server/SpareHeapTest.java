@@ -11,6 +11,7 @@ import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
+import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.config.ClusterConfig;
@@ -19,6 +20,8 @@ import io.seatlog.replica.ReplicaOptions;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.connection.MemoryBudget;
+import io.seatlog.server.memory.HeapShares;
+import io.seatlog.server.memory.MemoryAccount;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -34,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("slow")
-class SpareHeapMonitorTest {
+class SpareHeapTest {
     private static final int SEAT_COUNT = 100_000;
 
     private final Closer closer = Closer.create();
@@ -52,8 +55,11 @@ class SpareHeapMonitorTest {
                 replica, new FrontEndOptions("sydney", List.of("sydney"), SEAT_COUNT, ANY_PORT, ANY_PORT, List.of()));
         closer.register(frontEnd::close);
         grpcPort = frontEnd.getGrpcPort();
-        closer.register(new SpareHeapMonitor(
-                () -> new LogStatus(LogStatus.State.SERVING, List.of(), metrics, List.of()))::close);
+        var inventory = new Inventory(1, 1);
+        closer.register(new MemoryAccount(
+                inventory,
+                () -> HeapShares.computeVoterShares(
+                        inventory, new LogStatus(LogStatus.State.SERVING, List.of(), metrics, List.of()), 1))::close);
         waitUntil(() -> replica.getStatus().state() == LogStatus.State.SERVING);
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.client.RequestIds;
+import io.seatlog.server.memory.HeapShares;
+import io.seatlog.server.memory.MemoryAccount;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -12,16 +14,19 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class HeapGateTest {
+class ReaderHeapTest {
     @Test
     void capacityAndBackupMustFitTheHeap() throws Exception {
-        try (var gate = new HeapGate(new Inventory(3_000_000, 1000), 16L << 30, 300 << 20)) {
-            gate.checkCapacity(500_000_000, 7L << 30);
+        var inventory = new Inventory(3_000_000, 1000);
+        try (var memory =
+                new MemoryAccount(inventory, () -> HeapShares.computeReaderShares(inventory, 16L << 30, 300 << 20))) {
+            memory.checkCapacity(500_000_000);
+            memory.checkStateBytes("the backup has", 7L << 30);
 
-            assertThatThrownBy(() -> gate.checkCapacity(600_000_000, 0))
+            assertThatThrownBy(() -> memory.checkCapacity(600_000_000))
                     .hasMessageStartingWith("catalog_seats = 600000000 and the numbered seats need ")
                     .hasMessageEndingWith("expected at most 12436 MiB, so the reader needs a larger heap (-Xmx)");
-            assertThatThrownBy(() -> gate.checkCapacity(1000, 13L << 30))
+            assertThatThrownBy(() -> memory.checkStateBytes("the backup has", 13L << 30))
                     .hasMessageStartingWith("the backup has 13312 MiB");
         }
     }
@@ -31,8 +36,7 @@ class HeapGateTest {
     void readerWhoseStateOutgrowsItsHeapRefusesStaleReadsAndStillForwards(@TempDir Path directory) throws Exception {
         try (var cluster = new ReaderFixture(directory)) {
             var empty = new Inventory(cluster.config.getSeatCount(), cluster.config.getCatalogSeats());
-            long emptyBytes = empty.getSeats().getMaxStateBytes().orElseThrow()
-                    + empty.getCatalog().getAllocatedBytes();
+            long emptyBytes = empty.getAllocatedBytes();
             assertThatThrownBy(() -> cluster.startReader("tiny", 1 << 20)).hasMessageContaining("a larger heap");
 
             try (ReadReplica reader = cluster.startReader("small", ((64 << 20) + emptyBytes + 10_000) * 32 / 25)) {

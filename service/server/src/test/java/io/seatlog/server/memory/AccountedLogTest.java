@@ -1,11 +1,13 @@
-package io.seatlog.server.catalog;
+package io.seatlog.server.memory;
 
 import static io.seatlog.command.Outcome.EXECUTED;
+import static io.seatlog.command.Outcome.OUTCOME_UNKNOWN;
 import static io.seatlog.command.Outcome.OVERLOADED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.ArchiveEvent;
+import io.seatlog.catalog.CatalogCommand.Block;
 import io.seatlog.catalog.CatalogCommand.CreateEvent;
 import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogCommand.Purchase;
@@ -30,29 +32,51 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
-class CatalogGateTest {
+class AccountedLogTest {
     private static final long LIMIT_BYTES = 4 << 20;
     private static final long EVENT = Long.MAX_VALUE;
     private static final List<Long> EVENTS = List.of(EVENT);
 
     private final Inventory inventory = new Inventory(1, 10_000);
     private final DeferredLog log = new DeferredLog();
-    private final CommandLog gate = new CatalogGate(log, inventory.getCatalog()::getUsedExcessBytes, () -> 1);
+    private final MemoryAccount account =
+            new MemoryAccount(inventory, () -> HeapShares.computeVoterShares(inventory, log.getStatus(), 1));
+    private final CommandLog gate = new AccountedLog(
+            log,
+            _ -> CompletableFuture.completedFuture(new ResultsBuilder().buildResults()),
+            inventory.getCatalog(),
+            account);
+    private boolean isRetry;
     private long nowMicros = 1_800_000_000_000_000L;
+
+    @AfterEach
+    void closeAccount() {
+        account.close();
+    }
 
     /** Executes the submitted batches when the test says so. */
     private final class DeferredLog implements CommandLog {
         private final List<Runnable> executions = new ArrayList<>();
         private long resultBytes;
+        private boolean timesOut;
 
         @Override
         public void submit(Batch commands, Consumer<Results> listener) {
+            if (timesOut) {
+                listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), OUTCOME_UNKNOWN));
+                return;
+            }
             executions.add(() -> {
                 var results = new ResultsBuilder();
                 var reader = new BatchReader().load(commands);
@@ -81,7 +105,9 @@ class CatalogGateTest {
                             Metric.DEDUPLICATION_LIMIT_BYTES,
                             LIMIT_BYTES,
                             Metric.DEDUPLICATION_BYTES,
-                            inventory.getExcessBytes()));
+                            inventory.getExcessBytes(),
+                            Metric.EXECUTED_WATERMARK_MICROS,
+                            nowMicros));
         }
     }
 
@@ -95,7 +121,8 @@ class CatalogGateTest {
             builder.addCommand(0, 0, keys.getArray(), keys.getCount(), payload);
         }
         var outcomes = new Outcome[commands.length];
-        gate.submit(builder.build(), results -> {
+        BiConsumer<Batch, Consumer<Results>> submit = isRetry ? gate::submitRetries : gate::submit;
+        submit.accept(builder.build(), results -> {
             for (int entry = 0; entry < results.getCount(); entry++) {
                 outcomes[results.getCommandIndex(entry)] = results.getOutcome(entry);
             }
@@ -128,6 +155,44 @@ class CatalogGateTest {
         log.executeBatches();
         assertThat(log.resultBytes).isBetween(LIMIT_BYTES / 8, LIMIT_BYTES);
         assertThat(executeCommands(new ReadCart(1, 1, EVENTS))).containsExactly(EXECUTED);
+    }
+
+    private static Block createBlock(int channel) {
+        return new Block(EVENT, 0, "c" + channel, List.of(Item.ofSeats(EVENT, 0, channel, 1)));
+    }
+
+    private void createLargeEvent() {
+        inventory.getCatalog().setCapacity(1_000_000);
+        executeCommands(new CreateEvent(EVENT, List.of(Section.createSeated(1_000_000, 2))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void channelsInFlightFitTheShare(boolean areRetries) {
+        createLargeEvent();
+        isRetry = areRetries;
+        for (int round = 0; round < 10; round++) {
+            executeCommands(IntStream.range(0, 63)
+                    .mapToObj(AccountedLogTest::createBlock)
+                    .toArray(Block[]::new));
+        }
+        assertThat(inventory.getExcessBytes()).isBetween(LIMIT_BYTES / 2, LIMIT_BYTES * 25 / 32);
+        assertThat(gate.getStatus().notices()).singleElement().asString().contains("for carts (0)", "archive events");
+        assertThat(executeCommands(createBlock(0), createBlock(62), new ArchiveEvent(EVENT, 0)))
+                .containsExactly(EXECUTED, OVERLOADED, EXECUTED);
+        assertThat(gate.getStatus().notices()).isEmpty();
+    }
+
+    @Test
+    void commandsWithAnUnknownOutcomeKeepTheirReservationUntilTheWatermarkHasPassed() {
+        createLargeEvent();
+        log.timesOut = true;
+        assertThat(submitCommands(createBlock(0), createBlock(1), createBlock(2)))
+                .containsOnly(OUTCOME_UNKNOWN);
+        log.timesOut = false;
+        assertThat(executeCommands(createBlock(3))).containsExactly(OVERLOADED);
+        nowMicros += 2_000_000;
+        assertThat(executeCommands(createBlock(3))).containsExactly(EXECUTED);
     }
 
     @Test

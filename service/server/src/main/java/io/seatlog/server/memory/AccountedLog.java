@@ -1,0 +1,236 @@
+package io.seatlog.server.memory;
+
+import io.seatlog.catalog.CatalogOperation;
+import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.ResultCodec;
+import io.seatlog.catalog.state.Catalog;
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.server.memory.MemoryAccount.Reservation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Submits only the commands whose memory it has reserved in a {@link MemoryAccount}. */
+public final class AccountedLog implements CommandLog {
+    /** The log's own reserve per command covers the results of commands on events, so no flood of carts delays an archive. */
+    private static final int MAX_UNRESERVED_RESULT_BYTES =
+            ResultCodec.computeMaxResultBytes(CatalogOperation.ARCHIVE_EVENT, 0);
+
+    private static final ThreadLocal<BatchReader> READERS = ThreadLocal.withInitial(BatchReader::new);
+
+    /** The growth of commands with an unknown outcome, which can execute until the watermark is at {@code endMicros}. */
+    private record UnsettledGrowth(long endMicros, long byteCount) {}
+
+    private final CommandLog log;
+    private final Function<Batch, CompletableFuture<Results>> findResults;
+    private final Catalog catalog;
+    private final MemoryAccount account;
+    private final Queue<UnsettledGrowth> unsettledGrowth = new ConcurrentLinkedQueue<>();
+
+    /** @param findResults see {@link io.seatlog.replica.Replica#findResults} */
+    public AccountedLog(
+            CommandLog log,
+            Function<Batch, CompletableFuture<Results>> findResults,
+            Catalog catalog,
+            MemoryAccount account) {
+        this.log = log;
+        this.findResults = findResults;
+        this.catalog = catalog;
+        this.account = account;
+    }
+
+    @Override
+    public void submit(Batch commands, Consumer<Results> listener) {
+        submitWithinAccount(commands, listener, false);
+    }
+
+    @Override
+    public void submitRetries(Batch commands, Consumer<Results> listener) {
+        submitWithinAccount(commands, listener, true);
+    }
+
+    private void submitWithinAccount(Batch commands, Consumer<Results> listener, boolean isRetry) {
+        BatchReader reader = READERS.get().load(commands);
+        int firstIndex = 0;
+        while (firstIndex < commands.commandCount() && !CommandCodec.isCatalogCommand(reader.moveTo(firstIndex))) {
+            firstIndex++;
+        }
+        if (firstIndex == commands.commandCount()) {
+            forwardCommands(commands, listener, isRetry);
+            return;
+        }
+        releaseSettledGrowth();
+        Reservation reservation = reserveMemory(reader, isRetry);
+        var target = new ReleasingListener(reservation, commands.commandCount(), listener);
+        BitSet refused = reservation.refusedIndexes();
+        BitSet oversized = reservation.oversizedIndexes();
+        if (refused.isEmpty() && oversized.isEmpty()) {
+            forwardCommands(commands, target, isRetry);
+            return;
+        }
+        int[] admittedIndexes = IntStream.range(0, commands.commandCount())
+                .filter(index -> !refused.get(index) && !oversized.get(index))
+                .toArray();
+        int[] oversizedIndexes = oversized.stream().toArray();
+        // A listener can submit again on this thread, which reloads the reader.
+        Batch admittedCommands = selectCommands(reader, admittedIndexes);
+        Batch oversizedCommands = selectCommands(reader, oversizedIndexes);
+        refuseCommands(refused, target);
+        if (oversizedIndexes.length > 0) {
+            answerFromTable(oversizedCommands, results -> target.accept(results.renumberCommands(oversizedIndexes)));
+        }
+        if (admittedIndexes.length > 0) {
+            forwardCommands(
+                    admittedCommands, results -> target.accept(results.renumberCommands(admittedIndexes)), isRetry);
+        }
+    }
+
+    /** A catalog can stay full for longer than the retry window, and most callers cannot mark their retries. */
+    private void answerFromTable(Batch commands, Consumer<Results> listener) {
+        var _ = findResults.apply(commands).thenAccept(found -> {
+            var missingIndexes = new BitSet();
+            missingIndexes.set(0, commands.commandCount());
+            IntStream.range(0, found.getCount()).map(found::getCommandIndex).forEach(missingIndexes::clear);
+            if (found.getCount() > 0) {
+                listener.accept(found);
+            }
+            refuseCommands(missingIndexes, listener);
+        });
+    }
+
+    private void refuseCommands(BitSet commandIndexes, Consumer<Results> listener) {
+        if (!commandIndexes.isEmpty()) {
+            log.recordRefusals(commandIndexes.cardinality());
+            listener.accept(Results.createUniform(commandIndexes.stream(), Outcome.OVERLOADED));
+        }
+    }
+
+    private Reservation reserveMemory(BatchReader reader, boolean isRetry) {
+        long[] growthBytes = new long[reader.getBatch().commandCount()];
+        int[] resultBytes = new int[growthBytes.length];
+        for (int index = 0; index < growthBytes.length; index++) {
+            CatalogOperation operation = CommandCodec.findOperation(reader.moveTo(index));
+            if (operation != null) {
+                int maxBytes = ResultCodec.computeMaxResultBytes(
+                        operation, reader.readPayload().getRemaining());
+                resultBytes[index] = maxBytes > MAX_UNRESERVED_RESULT_BYTES ? maxBytes : 0;
+                growthBytes[index] = catalog.computeMaxGrowthBytes(operation, reader);
+            }
+        }
+        return account.reserveMemory(growthBytes, resultBytes, isRetry);
+    }
+
+    private static Batch selectCommands(BatchReader reader, int[] indexes) {
+        return Batch.concatenate(Arrays.stream(indexes)
+                .mapToObj(index -> reader.copyCommands(index, index + 1))
+                .toList());
+    }
+
+    private void forwardCommands(Batch commands, Consumer<Results> listener, boolean isRetry) {
+        if (isRetry) {
+            log.submitRetries(commands, listener);
+        } else {
+            log.submit(commands, listener);
+        }
+    }
+
+    private void releaseSettledGrowth() {
+        if (unsettledGrowth.isEmpty()) {
+            return;
+        }
+        long watermarkMicros = log.getStatus().metrics().getOrDefault(Metric.EXECUTED_WATERMARK_MICROS, 0L);
+        for (UnsettledGrowth growth;
+                (growth = unsettledGrowth.peek()) != null && growth.endMicros() <= watermarkMicros; ) {
+            if (unsettledGrowth.remove(growth)) {
+                account.releaseMemory(growth.byteCount(), 0);
+            }
+        }
+    }
+
+    private final class ReleasingListener implements Consumer<Results> {
+        private final Reservation reservation;
+        private final Consumer<Results> listener;
+        private int unansweredCount;
+        private boolean hasUnknownOutcome;
+
+        ReleasingListener(Reservation reservation, int commandCount, Consumer<Results> listener) {
+            this.reservation = reservation;
+            this.listener = listener;
+            unansweredCount = commandCount;
+        }
+
+        @Override
+        public synchronized void accept(Results results) {
+            // The log reports unknown outcomes apart from others, and its threads should do no work per command.
+            hasUnknownOutcome |= results.getCount() > 0 && results.getOutcome(0) == Outcome.OUTCOME_UNKNOWN;
+            unansweredCount -= results.getCount();
+            if (unansweredCount == 0 && results.getCount() > 0) {
+                releaseReservation();
+            }
+            listener.accept(results);
+        }
+
+        private void releaseReservation() {
+            account.releaseMemory(hasUnknownOutcome ? 0 : reservation.growthBytes(), reservation.resultBytes());
+            if (hasUnknownOutcome && reservation.growthBytes() > 0) {
+                Map<Metric, Long> metrics = log.getStatus().metrics();
+                long clusterMicros = metrics.getOrDefault(Metric.EXECUTED_WATERMARK_MICROS, 0L)
+                        + metrics.getOrDefault(Metric.EXECUTION_LAG_MICROS, 0L);
+                unsettledGrowth.add(
+                        new UnsettledGrowth(clusterMicros + Timeouts.MAX_TIMESTAMP_LEAD, reservation.growthBytes()));
+            }
+        }
+    }
+
+    @Override
+    public long getCredits() {
+        return log.getCredits();
+    }
+
+    @Override
+    public void recordRefusals(long commandCount) {
+        log.recordRefusals(commandCount);
+    }
+
+    @Override
+    public long getSubmissionSlackMicros() {
+        return log.getSubmissionSlackMicros();
+    }
+
+    @Override
+    public boolean isHedgingAdvised() {
+        return log.isHedgingAdvised();
+    }
+
+    @Override
+    public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
+        return log.refuseIfOverloaded(commandCount, requestMillis);
+    }
+
+    @Override
+    public LogStatus getStatus() {
+        LogStatus status = log.getStatus();
+        return account.describeShortage()
+                .map(notice -> {
+                    List<String> notices = new ArrayList<>(status.notices());
+                    notices.add(notice);
+                    return new LogStatus(status.state(), status.suspectedReplicas(), status.metrics(), notices);
+                })
+                .orElse(status);
+    }
+}
