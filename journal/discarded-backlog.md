@@ -46,6 +46,6 @@ Afterwards, 1,400 seeds with 306 discards passed, and 200 with changes of member
 
 ## Limits
 
-A replica that has entered an epoch without its state cannot save a checkpoint, so it discards only once per start. A [long transfer](full-size-runs.md#the-second-rebuild) uses the same mechanism.
+A replica that has entered an epoch without its state cannot save a checkpoint, so it discards only once per start, and [its log has a bound](catch-up-that-never-ended.md). A [long transfer](full-size-runs.md#the-second-rebuild) uses the same mechanism.
 
 **Tests.** `LaggardReserveTest`, from `fullLaggardVotesAfterOpenCommandsHaveFilledTheReserve` on, which was expected to fail and is unchanged. A sweep prints `DISCARDED_BACKLOGS_TOTAL`.

@@ -231,7 +231,7 @@ public record ReplicaStorage(
             long seed,
             List<LogPosition> requiredPositions,
             long maxStoreBytes) {
-        var checkpoints = new CheckpointStore(snapshotStore, roots, config.self());
+        var checkpoints = new CheckpointStore(snapshotStore, roots);
         var replay = new LogReplay(config, checkpoints, maxStoreBytes, seed);
         CheckpointEvent.Saved saved = replay.getSaved();
         if (saved != null) {

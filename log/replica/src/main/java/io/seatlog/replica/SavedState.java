@@ -95,7 +95,7 @@ public final class SavedState {
     }
 
     private static CheckpointStore openCheckpoints(SnapshotStore store) {
-        return new CheckpointStore(store, store.readRoots(), 0);
+        return new CheckpointStore(store, store.readRoots());
     }
 
     private static FileDisk openDisk(Path dataDirectory) {

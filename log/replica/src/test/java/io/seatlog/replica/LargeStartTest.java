@@ -94,7 +94,7 @@ class LargeStartTest {
     void restartedReplicaRepeatsEveryFirstResult() {
         try (var disk = new FileDisk(options.dataDirectory())) {
             var store = new SnapshotStore(disk);
-            assertThat(new CheckpointStore(store, store.readRoots(), 0)
+            assertThat(new CheckpointStore(store, store.readRoots())
                             .readSavedManifest()
                             .isSelfContained())
                     .isFalse();

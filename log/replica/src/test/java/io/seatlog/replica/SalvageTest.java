@@ -39,7 +39,7 @@ class SalvageTest {
         disk.crash();
 
         var task = new CheckpointTask.PlanDownload(
-                1, ChunkPacks.splitManifest(peerCheckpoint), null, ResultSums.createEmpty(0));
+                0, 1, ChunkPacks.splitManifest(peerCheckpoint), null, ResultSums.createEmpty(0));
         var planned = (CheckpointEvent.DownloadPlanned) openStorage().runCheckpointTask(task, WritePace.URGENT);
         assertThat(planned.missingBytes()).isEqualTo(PART_BYTES);
         assertThat(planned.missingPacks().stream()).containsExactly(5);

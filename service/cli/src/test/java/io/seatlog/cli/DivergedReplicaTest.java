@@ -114,7 +114,7 @@ class DivergedReplicaTest {
         try (var disk = new FileDisk(dataDirectory)) {
             var store = new SnapshotStore(disk);
             Snapshot snapshot =
-                    Objects.requireNonNull(new CheckpointStore(store, store.readRoots(), 0).readSnapshotWithoutLog());
+                    Objects.requireNonNull(new CheckpointStore(store, store.readRoots()).readSnapshotWithoutLog());
             var inventory = new SeatInventory(SEAT_COUNT);
             var applier = new CommandApplier(inventory, 60_000_000);
             applier.restoreSnapshot(snapshot.applierParts());

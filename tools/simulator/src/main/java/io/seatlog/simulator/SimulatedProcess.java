@@ -87,8 +87,7 @@ abstract class SimulatedProcess implements Environment, History.Target {
     /** Returns the snapshot from which a start on the machine's disk continues. */
     final Snapshot readSnapshot(CoreConfig config) {
         var store = new SnapshotStore(machine.disk.copy(), config.identity());
-        return Objects.requireNonNull(
-                new CheckpointStore(store, store.readRoots(), config.self()).readSnapshotWithoutLog());
+        return Objects.requireNonNull(new CheckpointStore(store, store.readRoots()).readSnapshotWithoutLog());
     }
 
     @Override

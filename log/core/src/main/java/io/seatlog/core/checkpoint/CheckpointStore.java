@@ -16,15 +16,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles, saves, serves and downloads checkpoints, and decides which chunks are kept. Deterministic, and owned by one thread. */
 public final class CheckpointStore {
     private final ChunkStore chunks;
     private final SharedTableChunks sharedChunks;
-    private final int self;
     private @Nullable List<Chunk> savedRoot;
     private @Nullable Checkpoint download;
+
+    /** The chunks of the download that were stored before it was planned. They may have been unread for days. */
+    private Set<Chunk> reusedChunks = new HashSet<>();
+
     private CheckpointEvent.@Nullable Sealed lastSealed;
     private List<Checkpoint> pinned = List.of();
 
@@ -34,10 +38,9 @@ public final class CheckpointStore {
     private final List<Chunk> capturedChanges = new ArrayList<>();
 
     /** @param roots those that {@code chunks} was opened with */
-    public CheckpointStore(ChunkStore chunks, Roots roots, int self) {
+    public CheckpointStore(ChunkStore chunks, Roots roots) {
         this.chunks = chunks;
         sharedChunks = new SharedTableChunks(chunks);
-        this.self = self;
         savedRoot = roots.snapshot();
         if (!roots.download().isEmpty() && chunks.hasChunk(roots.download().getFirst())) {
             download = Checkpoint.readRoot(roots.download(), chunks);
@@ -87,7 +90,12 @@ public final class CheckpointStore {
     public @Nullable CheckpointEvent runTask(CheckpointTask task, WritePace pace) {
         return switch (task) {
             case CheckpointTask.Append append -> appendPart(append.part(), append.base(), pace);
-            case CheckpointTask.Save save -> saveCheckpoint(save.checkpoint(), pace);
+            case CheckpointTask.Save save -> {
+                if (save.condition() == CheckpointTask.Save.Condition.WAIT_WITH_TIMEOUT) {
+                    verifyReusedChunks();
+                }
+                yield saveCheckpoint(save.checkpoint(), pace);
+            }
             case CheckpointTask.Pin(List<Checkpoint> checkpoints) -> {
                 pinned = checkpoints;
                 if (!sharedChunks.isEmpty()) {
@@ -179,6 +187,12 @@ public final class CheckpointStore {
         capturedChanges.clear();
     }
 
+    /** A read removes a damaged chunk from the store, so the save fails before the executor clears its state. */
+    private void verifyReusedChunks() {
+        reusedChunks.forEach(chunk -> chunks.readChunks(List.of(chunk)));
+        reusedChunks.clear();
+    }
+
     private CheckpointEvent saveCheckpoint(Checkpoint checkpoint, WritePace pace) {
         // A peer's checkpoint truncates the log even if the replica catches up without restoring it.
         if (checkpoint.results().findOldestTimestamp() <= truncationLimit
@@ -196,7 +210,7 @@ public final class CheckpointStore {
 
     private CheckpointEvent planDownload(CheckpointTask.PlanDownload task) {
         Checkpoint source = ChunkPacks.joinManifest(task.manifestPieces());
-        var planner = new DownloadPlanner(source, self, chunks::hasChunk);
+        var planner = new DownloadPlanner(source, task.self(), chunks::hasChunk);
         Checkpoint base = task.base();
         if (base != null) {
             // The executor's sums are later, but only once it has restored the base.
@@ -212,7 +226,8 @@ public final class CheckpointStore {
         Checkpoint plan = planner.getPlan();
         download = plan;
         Set<Chunk> missing = new HashSet<>(plan.listChunks());
-        missing.removeIf(chunks::hasChunk);
+        reusedChunks = missing.stream().filter(chunks::hasChunk).collect(Collectors.toCollection(HashSet::new));
+        missing.removeAll(reusedChunks);
         long missingBytes = Chunk.sumBytes(missing);
         List<List<Chunk>> packs = ChunkPacks.groupChunks(source);
         var missingPacks = new BitSet();

@@ -49,9 +49,11 @@ public sealed interface CheckpointTask {
     /**
      * Replaces the download, and keeps those of its chunks that remain useful.
      *
+     * @param self this replica's index in the current epoch
      * @param ownSums those of the executor, whose state continues {@code base}
      */
     record PlanDownload(
+            int self,
             long snapshotId,
             List<byte[]> manifestPieces,
             @Nullable Checkpoint base,

@@ -22,6 +22,9 @@ final class BacklogDiscarder {
     }
 
     void runChecks() {
+        if (!parts.compaction.isDiscardUnsaved()) {
+            parts.backlogLimit.setUnsavedDiscardBytes(0);
+        }
         if (!(parts.backlogLimit.isReserveInUse() || hasUselessBacklog() || isFullDuringTransfer())
                 || parts.compaction.isDiscardUnsaved()) {
             return;
@@ -34,7 +37,9 @@ final class BacklogDiscarder {
         if (through > parts.store.getDecidedWatermark()
                 && through > parts.store.getTruncatedThrough()
                 && through > parts.config.getEpoch().startMicros()) {
+            long retainedBytes = parts.store.getRetainedBytes();
             parts.store.discardInstances(through);
+            parts.backlogLimit.setUnsavedDiscardBytes(retainedBytes - parts.store.getRetainedBytes());
             parts.feed.abandonInstances();
             parts.proposer.removeRounds(through + Proposal.STALENESS_BOUND_MICROS);
             parts.submissions.expireFlights(Long.MAX_VALUE);

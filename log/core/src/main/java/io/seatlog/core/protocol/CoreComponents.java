@@ -136,7 +136,7 @@ final class CoreComponents {
         recovery = new Recovery(config, store, rejoin, detector, clock, outbox, counters, random);
         feed = new ExecutorFeed(store, clock, outbox);
         checkpoints = new CheckpointTracker(config, feed, outbox, seed);
-        snapshotFetcher = new SnapshotFetcher(heap, checkpoints, feed, detector, clock, outbox, counters);
+        snapshotFetcher = new SnapshotFetcher(config, checkpoints, feed, detector, clock, outbox, counters);
         var snapshotSender = new SnapshotSender(checkpoints, store, detector, clock, outbox, random);
         backlogLimit = new BacklogLimit(config, store, feed, detector, clock, outbox);
         reserveRequest = new ReserveRequest(config, detector, clock);

@@ -48,6 +48,23 @@ class BoundedStateTest extends LaggardScenario {
         settleCluster();
     }
 
+    /** As for a replica without its epoch's state, no checkpoint lets the log drop what each start discards. */
+    @Test
+    void boundsLogOfLaggardThatRestartsDuringTransfer() {
+        startLaggard(createSettings());
+        getReplica(R4).isSnapshotSaveStalled = true;
+        for (int startCount = 0; startCount < 14; startCount++) {
+            runSlowTransfer(6 * SECOND);
+            assertThat(countLoggedBytes(R4)).isLessThanOrEqualTo(2 * MAX_PEAK_BYTES + RESERVE_BYTES * 3 / 2);
+            cluster.heldPackets.clear();
+            restartReplicas(R4);
+        }
+
+        getReplica(R4).resumeSnapshotSaves();
+        runLoadUntil(() -> getReplica(R4).getState() == LogStatus.State.SERVING);
+        settleCluster();
+    }
+
     @Test
     void reportsSlowLinkBeforeTheLimitIsReached() {
         startLaggard(createSettings().setMaxStoreBytes(4 * MAX_STORE_BYTES));

@@ -5,17 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.chunk.Chunk;
+import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.Checkpoint;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointStore;
+import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.checkpoint.ChunkPacks;
 import io.seatlog.core.checkpoint.RecordLog;
+import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.RetainedSums;
 import io.seatlog.core.testing.HistoryStateMachine.Execution;
 import io.seatlog.core.testing.IncrementalHistories;
+import io.seatlog.core.testing.MemoryChunkStore;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -103,6 +115,51 @@ class IncrementalCheckpointTest extends Scenario {
         assertThat(getReplica(R4).getMetric(Metric.SNAPSHOT_RECEIVED_BYTES_TOTAL))
                 .isBetween(190L * RECORD_BYTES, STATE_BYTES / 8);
         assertEqualStates(R4);
+    }
+
+    @Test
+    void laggardFetchesDamagedChunkThatItWouldReuse() {
+        partitionReplicas(R4);
+        runLoad(20 * SECOND, _ -> false);
+        Chunk damaged = getRecords(R4).images().getLast().chunks().getFirst();
+        getReplica(R4).chunks.damageChunk(damaged);
+
+        cluster.clearDropRules();
+        runUntilServing(R4);
+        runLoad(SECOND, _ -> false);
+
+        assertThat(getReplica(R4).chunks.wasRead(damaged)).isTrue();
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isOne();
+        assertEqualStates(R4);
+    }
+
+    /** After 17 minutes, only the sums that the source retains under the laggard's current index confirm its records. */
+    @Test
+    void longOutageReusesRecordsUnderTheIndexOfTheCurrentEpoch() {
+        crashReplicas(R4);
+        runLoad(5 * SECOND, _ -> false);
+        Checkpoint base = getReplica(R4).readSavedCheckpoint().checkpoint();
+        Checkpoint recent = getReplica(R0).readSavedCheckpoint().checkpoint();
+        Snapshot header = recent.header();
+        var retainedSums = new RetainedSums(
+                List.of(new RetainedSums.Range(0, null), new RetainedSums.Range(0, header.resultSums())));
+        List<byte[]> manifest = ChunkPacks.splitManifest(recent.withHeader(new Snapshot(
+                header.watermark(),
+                header.executedCommands(),
+                ResultSums.createEmpty(header.watermark()),
+                header.partialSums(),
+                retainedSums,
+                header.epochState(),
+                header.listenerState(),
+                header.applierParts())));
+        IntToLongFunction countMissingBytes = self -> {
+            MemoryChunkStore chunks = getReplica(R4).chunks.copyCommitted();
+            var task = new CheckpointTask.PlanDownload(self, 1, manifest, base, ResultSums.createEmpty(0));
+            var event = new CheckpointStore(chunks, chunks.getRoots()).runTask(task, WritePace.URGENT);
+            return ((CheckpointEvent.DownloadPlanned) Objects.requireNonNull(event)).missingBytes();
+        };
+
+        assertThat(countMissingBytes.applyAsLong(1)).isLessThan(countMissingBytes.applyAsLong(0));
     }
 
     @Test

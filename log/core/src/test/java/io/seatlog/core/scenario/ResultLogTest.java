@@ -94,7 +94,7 @@ class ResultLogTest extends Scenario {
         runLoad(RETRY_WINDOW);
         MemoryChunkStore chunks = getReplica(R1).chunks.copyCommitted();
         TableRestorer table =
-                Objects.requireNonNull(new CheckpointStore(chunks, chunks.getRoots(), R1).openSavedCheckpoint());
+                Objects.requireNonNull(new CheckpointStore(chunks, chunks.getRoots()).openSavedCheckpoint());
         List<Segment> segments = table.getSaved().checkpoint().results().segments();
         var log = getReplica(R1).log;
         log.subList(0, log.size() / 2).forEach(record -> table.addProposals(record.envelope()));

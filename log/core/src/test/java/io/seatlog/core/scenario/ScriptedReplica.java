@@ -110,7 +110,7 @@ final class ScriptedReplica {
         checker.recordHistories(stateMachine);
         stateMachine = createStateMachine.get();
         chunks = chunks.copyCommitted();
-        checkpoints = new CheckpointStore(chunks, chunks.getRoots(), config.self());
+        checkpoints = new CheckpointStore(chunks, chunks.getRoots());
         core = new ReplicaCore(config, readSavedCheckpoint(checkpoints), 100L * ++startCount + config.self());
         var listener = new ExecutionListener() {};
         executor = new Executor(config, stateMachine, listener, core::onExecutorOutput);
@@ -209,7 +209,7 @@ final class ScriptedReplica {
 
     CheckpointEvent.@Nullable Saved readSavedCheckpoint() {
         MemoryChunkStore committed = chunks.copyCommitted();
-        return readSavedCheckpoint(new CheckpointStore(committed, committed.getRoots(), 0));
+        return readSavedCheckpoint(new CheckpointStore(committed, committed.getRoots()));
     }
 
     private CheckpointEvent.@Nullable Saved readSavedCheckpoint(CheckpointStore store) {

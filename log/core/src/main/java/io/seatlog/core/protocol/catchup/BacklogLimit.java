@@ -54,6 +54,9 @@ public final class BacklogLimit {
     /** Whether a peer has requested the reserve since {@link #decidedWatermark} last advanced. */
     private boolean hasReserveRequest;
 
+    /** What the store has discarded, but the log still has. The next start reads it into memory again. */
+    private long unsavedDiscardBytes;
+
     public BacklogLimit(
             CoreConfig config,
             InstanceStore store,
@@ -211,6 +214,10 @@ public final class BacklogLimit {
         advancedPosition = outbox.getPosition();
     }
 
+    public void setUnsavedDiscardBytes(long byteCount) {
+        unsavedDiscardBytes = byteCount;
+    }
+
     public boolean isFull() {
         return countBacklogBytes() > computeMaxBytes();
     }
@@ -220,7 +227,10 @@ public final class BacklogLimit {
     }
 
     private long countBacklogBytes() {
-        long byteCount = store.getRetainedBytes();
+        // The log may keep one discarded backlog. If more were free, each restart would add another.
+        long maxUnsavedBytes =
+                computeMaxBytes() + config.heap().reserveBytes() + config.heap().getOpenReserveBytes();
+        long byteCount = store.getRetainedBytes() + Math.max(0, unsavedDiscardBytes - maxUnsavedBytes);
         for (int coordinator = 0; coordinator < store.getReplicaCount(); coordinator++) {
             byteCount += INTERVAL_BYTES * store.getLog(coordinator).decided.getIntervalCount();
             byteCount += store.getLog(coordinator).conflicts.estimateBytes();

@@ -8,6 +8,7 @@ import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.checkpoint.ChunkPacks;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
@@ -77,6 +78,7 @@ public final class SnapshotFetcher {
     /** A restart of this replica loses the parts of about this long. */
     private static final long COMMIT_INTERVAL = 1_000_000;
 
+    private final int self;
     private final HeapBudget heap;
     private final CheckpointTracker tracker;
     private final ExecutorFeed feed;
@@ -142,7 +144,7 @@ public final class SnapshotFetcher {
     private boolean isInstalling;
 
     public SnapshotFetcher(
-            HeapBudget heap,
+            CoreConfig config,
             CheckpointTracker tracker,
             ExecutorFeed feed,
             FailureDetector detector,
@@ -152,7 +154,8 @@ public final class SnapshotFetcher {
         this.tracker = tracker;
         this.feed = feed;
         this.counters = counters;
-        this.heap = heap;
+        self = config.self();
+        heap = config.heap();
         this.detector = detector;
         this.clock = clock;
         this.outbox = outbox;
@@ -380,6 +383,7 @@ public final class SnapshotFetcher {
         manifestPieces.put(part.partIndex(), part.data());
         if (manifestPieces.size() == pieceCount) {
             outbox.addCheckpointTask(new CheckpointTask.PlanDownload(
+                    self,
                     snapshotId,
                     List.copyOf(manifestPieces.values()),
                     tracker.getBase(),
