@@ -94,10 +94,18 @@ public interface StateMachine {
     }
 
     /**
-     * Returns the heap that the state takes now beyond {@link #getMaxStateBytes}. It counts as part of the deduplication
-     * table, so all replicas refuse commands before both together exceed that table's share.
+     * Returns the heap that the state takes now beyond {@link #getMaxStateBytes}. It takes up to 3/4 of the deduplication
+     * table's share. The log never refuses commands for it alone, so the application must refuse those that would add more.
      */
     default long getExcessBytes() {
+        return 0;
+    }
+
+    /**
+     * Returns the most that {@link #getExcessBytes} can become without new records, in an epoch with this {@link Epoch#capacity}. Any thread
+     * may call it.
+     */
+    default long computeMaxExcessBytes(Map<String, Long> capacity) {
         return 0;
     }
 

@@ -7,6 +7,7 @@ import io.seatlog.command.IncrementalStateMachine;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.HeapBudget;
+import io.seatlog.core.model.HeapPlanner;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Membership;
 import io.seatlog.core.model.StoredLimits;
@@ -14,6 +15,7 @@ import io.seatlog.core.model.Thresholds;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -148,9 +150,17 @@ public record ReplicaOptions(
     /** @throws IllegalArgumentException if the heap is too small */
     CoreConfig createCoreConfig(StateMachine stateMachine, ExecutionListener listener) {
         CoreConfig config = createCoreConfig(divideHeap(stateMachine, listener, stateMachine.getMaxStateBytes()));
-        return config.withMembership(config.membership()
-                .withHeapPlanner((_, capacity) ->
-                        divideHeap(stateMachine, listener, stateMachine.computeMaxStateBytes(capacity))));
+        return config.withMembership(config.membership().withHeapPlanner(new HeapPlanner() {
+            @Override
+            public HeapBudget planHeap(HeapBudget current, Map<String, Long> capacity) {
+                return divideHeap(stateMachine, listener, stateMachine.computeMaxStateBytes(capacity));
+            }
+
+            @Override
+            public long computeMaxExcessBytes(Map<String, Long> capacity) {
+                return stateMachine.computeMaxExcessBytes(capacity);
+            }
+        }));
     }
 
     private HeapBudget divideHeap(StateMachine stateMachine, ExecutionListener listener, OptionalLong maxStateBytes) {

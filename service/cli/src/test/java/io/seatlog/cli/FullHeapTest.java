@@ -110,15 +110,31 @@ class FullHeapTest {
                                 {"kind": "SEATED", "capacity": 1000000, "rowLength": 100}""")));
         String firstResponse = postEvent(body);
         assertThat(firstResponse).contains("\"OK\"");
-        for (int channel = 0; !isCatalogFull(); channel++) {
-            var block = new CatalogCommand.Block(2, 0, "c" + channel, List.of(Item.ofSeats(2, 0, channel, 1)));
-            client.submit(RequestMapper.toRequest(block)).join();
-        }
+        fillChannels();
 
         assertThat(postEvent(body)).isEqualTo(firstResponse);
         assertThat(postEvent(body.replaceFirst(
                         "[-0-9a-f]{36}", RequestIds.createRequestId().toString())))
                 .contains("OVERLOADED");
+    }
+
+    @Test
+    void capacityRefusesOnlyAChangeThatLeavesTheCatalogLessRoom() throws Exception {
+        requireSuccess(List.of(new CreateEvent(2, Collections.nCopies(5, Section.createSeated(1_000_000, 100)))));
+        fillChannels();
+
+        CliResult result = CliResult.runCommand("capacity", "seat_count=300000", "--config", cluster.getConfigFile());
+        assertThat(result.errors()).contains("for the state beyond its reserve", "raise -Xmx");
+        TestDeployment.requireSuccess(
+                CliResult.runCommand("capacity", "catalog_seats=12500000", "--config", cluster.getConfigFile()));
+        requireSuccess(List.of(new CreateEvent(3, Collections.nCopies(5, Section.createSeated(1_000_000, 100)))));
+    }
+
+    private void fillChannels() {
+        for (int channel = 0; !isCatalogFull(); ) {
+            var block = new CatalogCommand.Block(2, 0, "c" + channel, List.of(Item.ofSeats(2, 0, channel, 1)));
+            channel += client.submit(RequestMapper.toRequest(block)).join() instanceof Executed ? 1 : 0;
+        }
     }
 
     private String postEvent(String body) throws Exception {

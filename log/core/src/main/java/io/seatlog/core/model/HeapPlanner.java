@@ -9,4 +9,9 @@ public interface HeapPlanner {
 
     /** @throws IllegalArgumentException if the heap is too small for {@code capacity} */
     HeapBudget planHeap(HeapBudget current, Map<String, Long> capacity);
+
+    /** See {@link io.seatlog.command.StateMachine#computeMaxExcessBytes}. */
+    default long computeMaxExcessBytes(Map<String, Long> capacity) {
+        return 0;
+    }
 }

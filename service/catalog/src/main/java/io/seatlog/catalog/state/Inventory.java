@@ -153,6 +153,12 @@ public final class Inventory implements IncrementalStateMachine {
     }
 
     @Override
+    public long computeMaxExcessBytes(Map<String, Long> capacity) {
+        long reservedBytes = Catalog.computeReservedBytes(capacity.getOrDefault(CAPACITY_KEY, configuredCapacity));
+        return Math.max(0, catalog.getSize().getTotalBytes() - reservedBytes);
+    }
+
+    @Override
     public OptionalLong getMaxStateBytes() {
         return OptionalLong.of(seats.getMaxStateBytes().orElseThrow()
                 + catalog.getMaxStateBytes().orElseThrow());

@@ -9,6 +9,8 @@ import io.seatlog.command.Member;
 import io.seatlog.core.message.Message.ChangeQuery;
 import io.seatlog.core.message.Message.ChangeReply;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.HeapBudget;
+import io.seatlog.core.model.HeapPlanner;
 import io.seatlog.core.model.Seal;
 import io.seatlog.core.protocol.admission.Readiness;
 import io.seatlog.core.protocol.clock.ClusterClock;
@@ -156,9 +158,25 @@ public final class ChangeProposer {
 
     private Optional<String> findHeapObjection(Epoch successor) {
         try {
+            HeapPlanner planner = config.membership().heapPlanner();
+            long oldMaxBytes = config.heap().maxDeduplicationBytes();
+            long oldExcessBytes =
+                    planner.computeMaxExcessBytes(config.getEpoch().capacity());
             long maxBytes = config.planHeap(successor).maxDeduplicationBytes();
-            long tableBytes = feed.getProgress().deduplicationBytes();
-            return maxBytes < config.heap().maxDeduplicationBytes() && maxBytes < tableBytes
+            // A larger reserve takes over a part of the excess. A change that leaves more room is never refused.
+            long excessBytes = successor.capacity().equals(config.getEpoch().capacity())
+                    ? oldExcessBytes
+                    : planner.computeMaxExcessBytes(successor.capacity());
+            long maxExcessBytes = HeapBudget.computeMaxExcessBytes(maxBytes);
+            if (maxExcessBytes - excessBytes
+                    < Math.min(0, HeapBudget.computeMaxExcessBytes(oldMaxBytes) - oldExcessBytes)) {
+                return Optional.of(
+                        "its heap would leave %d MiB for the state beyond its reserve, which takes %d MiB; raise -Xmx"
+                                .formatted(maxExcessBytes >> 20, excessBytes >> 20));
+            }
+            long oldTableBytes = feed.getProgress().deduplicationBytes();
+            long tableBytes = oldTableBytes - oldExcessBytes + excessBytes;
+            return maxBytes - tableBytes < Math.min(0, oldMaxBytes - oldTableBytes)
                     ? Optional.of("its heap would leave %d MiB for request IDs, which take %d MiB; raise -Xmx"
                             .formatted(maxBytes >> 20, tableBytes >> 20))
                     : Optional.empty();
