@@ -114,10 +114,11 @@ class ClusterTest(unittest.TestCase):
         require_success(client.cancel_event(event))
         require_success(client.archive_event(event))
         require_success(client.retire_limit_group(11))
-        wait_until(
-            lambda: "archiveEvent" in [c.operation for c in client.read_changes(start="oldest", events=[event]).changes]
-        )
-        changes = {change.operation: change for change in client.read_changes(start="oldest", events=[event]).changes}
+        changes: dict[str, Change] = {}
+        page = client.read_changes(start="oldest", events=[event])
+        while "archiveEvent" not in changes:
+            changes.update((change.operation, change) for change in page.changes)
+            page = client.read_changes(cursor=page.cursor, events=[event], wait_ms=50)
         self.assertEqual((changes["createEvent"].limit_group, changes["createEvent"].ticket_limit), (11, 8))
         self.assertEqual((changes["scan"].events, changes["scan"].event), ((event,), event))
 

@@ -160,6 +160,17 @@ final class Event {
         return seats;
     }
 
+    /** Accepts a seat that another cart has, since an operator needs the export of exactly such a state. */
+    void restoreItem(long item, boolean isSold) {
+        if (!getSeats().restoreItem(item, isSold)) {
+            System.getLogger(Event.class.getName())
+                    .log(
+                            System.Logger.Level.ERROR,
+                            "The restored state has more carts than seats for " + unpackItem(item)
+                                    + "; see docs/operations.md#divergence");
+        }
+    }
+
     Item unpackItem(long item) {
         EventLayout layout = getSeats().layout;
         int offset = PackedItem.getOffset(item);

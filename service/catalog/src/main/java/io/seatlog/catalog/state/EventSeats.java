@@ -37,6 +37,10 @@ final class EventSeats {
     private long[] soldSeats = SeatBitmap.EMPTY;
     private long[] blockedSeats = SeatBitmap.EMPTY;
 
+    // Both are null unless a restore has found the event oversold.
+    private @Nullable DuplicateSeats takenDuplicates;
+    private @Nullable DuplicateSeats soldDuplicates;
+
     private List<Channel> channels = List.of();
 
     /** The trees of large sections, by {@link #getPoolIndex}. */
@@ -325,6 +329,40 @@ final class EventSeats {
         changeItem(item, isSold, true);
     }
 
+    /** Takes the seats of a restored cart. Returns false if other carts have some of them too. */
+    boolean restoreItem(long item, boolean isSold) {
+        int offset = PackedItem.getOffset(item);
+        int section = layout.findSection(offset);
+        int pool = PackedItem.getPool(item);
+        boolean isAvailable = layout.isGeneral(section)
+                ? PackedItem.getCount(item)
+                        <= countFreeGeneral(0, section) + (pool == 0 ? 0 : countFreeGeneral(pool, section))
+                : !hasTakenSeat(offset, offset + PackedItem.getCount(item));
+        if (!isAvailable && takenDuplicates == null) {
+            takenDuplicates = new DuplicateSeats();
+            soldDuplicates = new DuplicateSeats();
+        }
+        changeItem(item, section, isSold, true);
+        return isAvailable;
+    }
+
+    private boolean hasTakenSeat(int start, int end) {
+        long taken = 0;
+        for (int index = start >>> 6; index <= (end - 1) >>> 6; index++) {
+            taken |= getTakenWord(index) & SeatBitmap.computeMask(index, start, end);
+        }
+        return taken != 0;
+    }
+
+    private static void changeBits(
+            long[] bitmap, @Nullable DuplicateSeats duplicates, int offset, int count, boolean value) {
+        if (duplicates == null) {
+            SeatBitmap.changeRange(bitmap, offset, count, value);
+        } else {
+            duplicates.changeRange(bitmap, offset, count, value);
+        }
+    }
+
     void freeItem(long item, boolean isSold) {
         changeItem(item, isSold, false);
     }
@@ -345,7 +383,7 @@ final class EventSeats {
         if (takenSeats == SeatBitmap.EMPTY) {
             takenSeats = createBitmap();
         }
-        SeatBitmap.changeRange(takenSeats, offset, count, isTaken);
+        changeBits(takenSeats, takenDuplicates, offset, count, isTaken);
         if (isSold) {
             changeSoldSeats(offset, count, isTaken);
         }
@@ -358,7 +396,7 @@ final class EventSeats {
         if (pool != 0) {
             Parity.addLong(channels.get(pool - 1).takenCounts, section, difference);
         }
-        if (difference > 0 && countFreeGeneral(0, section) < 0) {
+        if (difference > 0 && countFreeGeneral(0, section) < 0 && takenDuplicates == null) {
             throw new IllegalStateException("section " + section + " is oversold in pool " + pool);
         }
     }
@@ -367,7 +405,7 @@ final class EventSeats {
         if (soldSeats == SeatBitmap.EMPTY) {
             soldSeats = createBitmap();
         }
-        SeatBitmap.changeRange(soldSeats, offset, count, isSold);
+        changeBits(soldSeats, soldDuplicates, offset, count, isSold);
     }
 
     /** Turns a held item into a sold one. */

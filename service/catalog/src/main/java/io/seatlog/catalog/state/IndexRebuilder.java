@@ -108,7 +108,7 @@ final class IndexRebuilder {
             return;
         }
         if (PackedItem.hasFlag(item, CartPartitioner.TAKES_SEATS)) {
-            event.getSeats().takeItem(item, true);
+            event.restoreItem(item, true);
         }
         event.addCartCounts(PackedItem.hasFlag(item, CartPartitioner.COUNTS_CART) ? 1 : 0, 0);
     }

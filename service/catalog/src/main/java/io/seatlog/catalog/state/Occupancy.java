@@ -115,7 +115,7 @@ final class Occupancy {
         for (int index = 0; index < cart.itemCount; index++) {
             Event event = tables.events.getItemEvent(cart.items[index]);
             if (!event.isArchived() && cart.deadlineMs > event.getTimeMs()) {
-                event.getSeats().takeItem(cart.items[index], false);
+                event.restoreItem(cart.items[index], false);
                 if (cart.isFirstOfEvent(index)) {
                     addCart(event, cart);
                 }
