@@ -177,7 +177,7 @@ export class SeatlogClient {
     return this.#readValue({ path, parseResponse: parseBody<api.Ownership> });
   }
 
-  /** Closes all connections. Pending commands end as unknown. */
+  /** Closes all connections. Commands that have been sent end as unknown. */
   close(): void {
     this.#failover.close();
   }

@@ -1,7 +1,8 @@
+import { setImmediate as pollSockets } from "node:timers/promises";
 import { type Attempt, classifyAttempt, type HttpCall } from "./attempt.js";
 import { CursorExpiredError, InvalidRequestError, type SeatlogError } from "./errors.js";
 import { MemberList } from "./members.js";
-import type { Replica, TransportFailure } from "./replica.js";
+import type { HttpRequest, Replica } from "./replica.js";
 
 export interface ClientOptions {
   /** The replicas' HTTP URLs, nearest first. List a load balancer twice to hedge through it. */
@@ -21,11 +22,17 @@ const SUSPICION_MS = 5000;
 const RETRY_DELAY_MS = 200;
 /** Further retries would add to an overload. */
 const MAX_REFUSALS_PER_REPLICA = 3;
+/** The fraction of its timeout after which a call leaves a backlog. Sent later, it would probably end as unknown. */
+const MAX_BACKLOG_FRACTION = 0.75;
+
+type Refusal = Extract<Attempt<never>, { kind: "refused" }>;
 
 /** The state of one replica within one call. */
 interface Target {
   readonly replica: Replica;
-  isPending: boolean;
+  /** The attempt that is queued or sent, and has no result yet. */
+  request?: HttpRequest | undefined;
+  isSent: boolean;
   notBeforeMs: number;
   remainingRefusals: number;
 }
@@ -60,21 +67,50 @@ export class Failover {
     const headers = this.#createHeaders(call);
     const waitMs = call.waitMs ?? 0;
     const deadlineMs = performance.now() + this.#timeoutMs + waitMs;
+    const backlogDeadlineMs = performance.now() + this.#timeoutMs * MAX_BACKLOG_FRACTION;
     const targets = this.#rankTargets();
     this.#members.queryIfDue(headers);
     const completed: [Target, Attempt<T>][] = [];
-    let notifyCompletion = () => {};
+    let notifyChange = () => {};
     let hedgeAtMs = 0;
     let unknownCause: string | undefined;
-    let refusal: Extract<Attempt<T>, { kind: "refused" }> | undefined;
+    let refusal: Refusal | undefined;
     let rejection: SeatlogError | undefined;
     let unusableId: Extract<Attempt<T>, { kind: "unknown" }> | undefined;
+
+    const startAttempt = (target: Target) => {
+      target.isSent = false;
+      target.request = {
+        path: call.path,
+        body: call.body,
+        headers,
+        timeoutMs: ATTEMPT_TIMEOUT_MS + waitMs,
+        onSent: () => {
+          target.isSent = true;
+          hedgeAtMs = performance.now() + this.#hedgeDelayMs + waitMs;
+          withdrawAttempts(targets);
+          notifyChange();
+        },
+        // It also runs after the call has ended, so that a late response ends the suspicion.
+        onResult: (result) => {
+          const attempt = classifyAttempt(call, target.replica.url, result);
+          recordAttempt(target.replica, attempt);
+          completed.push([target, attempt]);
+          notifyChange();
+        },
+      };
+      hedgeAtMs = performance.now() + this.#hedgeDelayMs;
+      target.replica.enqueueRequest(target.request);
+    };
 
     for (;;) {
       const nowMs = performance.now();
       for (const [target, attempt] of completed.splice(0)) {
-        if (attempt.kind === "answered") return attempt;
-        target.isPending = false;
+        if (attempt.kind === "answered") {
+          withdrawAttempts(targets);
+          return attempt;
+        }
+        target.request = undefined;
         hedgeAtMs = 0;
         let delayMs = RETRY_DELAY_MS;
         if (attempt.kind === "unknown") {
@@ -93,36 +129,43 @@ export class Failover {
         target.notBeforeMs = nowMs + delayMs * (1 + Math.random() / 2);
       }
 
-      const pending = targets.filter((target) => target.isPending);
+      const pending = targets.filter((target) => target.request);
+      const sent = pending.find((target) => target.isSent);
       const isUnresolved = call.body !== undefined && unknownCause !== undefined;
       // With an unusable ID, only an attempt that is still open can return the result.
       const [next] = targets
-        .filter((target) => !unusableId && !target.isPending && (target.remainingRefusals > 0 || isUnresolved))
+        .filter((target) => !unusableId && !target.request && (target.remainingRefusals > 0 || isUnresolved))
         .sort((first, second) => first.notBeforeMs - second.notBeforeMs);
-      if (nowMs >= deadlineMs || this.#isClosed || (!next && pending.length === 0)) {
+      const isInBacklog = !sent && !isUnresolved && pending.some(({ replica }) => replica.hasBacklog);
+      const endAtMs = isInBacklog ? backlogDeadlineMs : deadlineMs;
+      if (nowMs >= endAtMs || this.#isClosed || (!next && pending.length === 0)) {
+        const queued = pending.find((target) => !target.isSent);
+        if (queued) refusal = createLocalRefusal(queued.replica, nowMs - queued.replica.backlogAnswerMs < SUSPICION_MS);
+        withdrawAttempts(targets);
         if (unusableId) return unusableId;
-        const cause = pending[0] ? `${pending[0].replica.url.host}: no response in time` : unknownCause;
+        const cause = sent ? `${sent.replica.url.host}: no response in time` : unknownCause;
         const mayHaveExecuted = call.body !== undefined && cause !== undefined;
         // A replica that has not answered may still retain the cursor.
         const isInconclusive = rejection instanceof CursorExpiredError && (refusal ?? cause) !== undefined;
         if (rejection && !mayHaveExecuted && !isInconclusive) throw rejection;
-        return cause === undefined && refusal ? refusal : { kind: "unknown", cause: cause ?? "no attempt in time" };
+        if (cause !== undefined) return { kind: "unknown", cause };
+        return refusal ?? { kind: "refused", status: "OVERLOADED", retryAfterMs: 0, cause: "no attempt in time" };
       }
 
-      const startAtMs = next ? Math.max(next.notBeforeMs, hedgeAtMs) : Infinity;
+      // While a replica answers a backlog, the delay is this client's own, and a hedge would add to it.
+      const backlogAnswerMs = Math.max(...pending.map(({ replica }) => replica.backlogAnswerMs));
+      const dueAtMs = hedgeAtMs > 0 ? Math.max(hedgeAtMs, backlogAnswerMs + this.#hedgeDelayMs) : 0;
+      const startAtMs = next ? Math.max(next.notBeforeMs, dueAtMs) : Infinity;
       if (next && startAtMs <= nowMs) {
         if (hedgeAtMs > 0) for (const { replica } of pending) replica.suspectedUntilMs = nowMs + SUSPICION_MS;
-        next.isPending = true;
-        hedgeAtMs = nowMs + this.#hedgeDelayMs + waitMs;
-        void sendAttempt(next.replica, call, headers).then((attempt) => {
-          completed.push([next, attempt]);
-          notifyCompletion();
-        });
+        startAttempt(next);
       } else {
         let timer: NodeJS.Timeout | undefined;
+        const wakeAtMs = Math.min(startAtMs, nowMs < backlogDeadlineMs ? backlogDeadlineMs : deadlineMs);
         await new Promise<void>((resolve) => {
-          notifyCompletion = resolve;
-          timer = setTimeout(resolve, Math.min(startAtMs, deadlineMs) - nowMs);
+          notifyChange = resolve;
+          // Timers run before input, so after a long turn of the event loop the response may be in its socket.
+          timer = setTimeout(() => void pollSockets().then(resolve), wakeAtMs - nowMs);
         });
         clearTimeout(timer);
       }
@@ -133,7 +176,7 @@ export class Failover {
     const nowMs = performance.now();
     return this.#members.replicas
       .toSorted((first, second) => Number(first.suspectedUntilMs > nowMs) - Number(second.suspectedUntilMs > nowMs))
-      .map((replica) => ({ replica, isPending: false, notBeforeMs: 0, remainingRefusals: MAX_REFUSALS_PER_REPLICA }));
+      .map((replica) => ({ replica, isSent: false, notBeforeMs: 0, remainingRefusals: MAX_REFUSALS_PER_REPLICA }));
   }
 
   #createHeaders(call: HttpCall<unknown>): Record<string, string> {
@@ -155,15 +198,24 @@ export class Failover {
   }
 }
 
-/** An attempt continues after its call has ended, so that a late response ends the suspicion. */
-async function sendAttempt<T>(replica: Replica, call: HttpCall<T>, headers: Record<string, string>) {
-  const result = await replica
-    .sendRequest(call.path, call.body, headers, ATTEMPT_TIMEOUT_MS + (call.waitMs ?? 0))
-    // Node.js throws for invalid options before it sends anything, and nobody would catch that.
-    .catch((error: unknown): TransportFailure => ({ error: new Error(String(error)), stage: "unsent" }));
-  const attempt = classifyAttempt(call, replica.url, result);
+/** Takes the attempts of a call that still wait for a connection out of their queues. */
+function withdrawAttempts(targets: readonly Target[]): void {
+  for (const target of targets) {
+    if (target.request && target.replica.withdrawRequest(target.request)) {
+      target.request = undefined;
+      target.notBeforeMs = performance.now();
+    }
+  }
+}
+
+function createLocalRefusal(replica: Replica, isOverloaded: boolean): Refusal {
+  const cause = `${replica.url.host}: no free connection in time`;
+  return { kind: "refused", status: isOverloaded ? "OVERLOADED" : "NO_QUORUM", retryAfterMs: RETRY_DELAY_MS, cause };
+}
+
+function recordAttempt(replica: Replica, attempt: Attempt<unknown>): void {
   const isFaulty =
     (attempt.kind === "unknown" && !attempt.status) || (attempt.kind === "refused" && attempt.status === "NO_QUORUM");
   replica.suspectedUntilMs = isFaulty ? performance.now() + SUSPICION_MS : 0;
-  return attempt;
+  if (!isFaulty && replica.hasBacklog) replica.backlogAnswerMs = performance.now();
 }

@@ -1,6 +1,7 @@
 import { isIPv6 } from "node:net";
+import { createSecureContext, type SecureContext } from "node:tls";
 import { parseJson } from "./json.js";
-import { Replica } from "./replica.js";
+import { type HttpResponse, Replica, type TransportFailure } from "./replica.js";
 
 const FIRST_QUERY_DELAY_MS = 1000;
 const QUERY_INTERVAL_MS = 10_000;
@@ -23,7 +24,7 @@ export class MemberList {
   replicas: readonly Replica[];
   /** Makes a replica of an earlier epoch refuse the request. */
   epochHeaders: Readonly<Record<string, string>> = {};
-  readonly #ca: string | Buffer | undefined;
+  readonly #secureContext: SecureContext;
   /** The origins that have been members. Any other endpoint can be a proxy or a read replica, and stays. */
   readonly #memberOrigins = new Set<string>();
   /** The caller has left out the members with lower IDs on purpose. */
@@ -33,8 +34,8 @@ export class MemberList {
   #isClosed = false;
 
   constructor(endpoints: readonly string[], ca: string | Buffer | undefined) {
-    this.replicas = endpoints.map((endpoint) => new Replica(endpoint, ca));
-    this.#ca = ca;
+    this.#secureContext = createSecureContext({ ca });
+    this.replicas = endpoints.map((endpoint) => new Replica(endpoint, this.#secureContext));
   }
 
   /** Asks every endpoint in the background, since any one can be dead, cut off, a reader or a proxy. */
@@ -46,7 +47,9 @@ export class MemberList {
   }
 
   async #queryMembers(source: Replica, headers: Record<string, string>): Promise<void> {
-    const result = await source.sendRequest("/v1/members", undefined, headers, QUERY_INTERVAL_MS);
+    const result = await new Promise<HttpResponse | TransportFailure>((onResult) => {
+      source.enqueueRequest({ path: "/v1/members", headers, timeoutMs: QUERY_INTERVAL_MS, onResult });
+    });
     if ("error" in result || result.statusCode === 503) return;
     this.#queryAtMs = performance.now() + QUERY_INTERVAL_MS;
     if (result.statusCode === 200 && result.headers["seatlog-response"] !== undefined && !this.#isClosed) {
@@ -77,8 +80,8 @@ export class MemberList {
       .filter(({ id }) => id >= firstNewId || !hasMember)
       .map(formatOrigin)
       .filter((origin) => !kept.some(({ url }) => url.origin === origin));
-    for (const replica of this.replicas) if (!kept.includes(replica)) replica.close();
-    this.replicas = [...kept, ...added.map((origin) => new Replica(origin, this.#ca))];
+    for (const replica of this.replicas) if (!kept.includes(replica)) replica.closeIdleConnections();
+    this.replicas = [...kept, ...added.map((origin) => new Replica(origin, this.#secureContext))];
   }
 
   close(): void {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, type Server, type ServerResponse } from "node:http";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, createServer as createTcpServer } from "node:net";
 import { text } from "node:stream/consumers";
 import { afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -35,7 +35,11 @@ const staySilent: Script = () => undefined;
 const disconnect: Script = (response) => response.destroy();
 
 /** An undefined script is a replica that does not listen. */
-async function connectClient(scripts: (Script | undefined)[], timeoutMs = 20_000): Promise<SeatlogClient> {
+async function connectClient(
+  scripts: (Script | undefined)[],
+  timeoutMs = 20_000,
+  hedgeDelayMs = 200,
+): Promise<SeatlogClient> {
   const endpoints = [];
   for (const script of scripts) {
     const server = createServer((request, response) => {
@@ -50,7 +54,7 @@ async function connectClient(scripts: (Script | undefined)[], timeoutMs = 20_000
     endpoints.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
   }
   servers.slice(-scripts.length).forEach((server, index) => scripts[index] ?? server.close());
-  return new SeatlogClient({ endpoints, timeoutMs, hedgeDelayMs: 200 });
+  return new SeatlogClient({ endpoints, timeoutMs, hedgeDelayMs });
 }
 
 afterEach(() => {
@@ -100,6 +104,35 @@ void test("takes an expired request ID for unknown, unless an open attempt has t
     },
   ]);
   assert.equal((await client.holdSeats(HOLD)).status, "OK");
+});
+
+void test("sends a burst over few connections, and hedges no call that only waits for one", async () => {
+  const sockets = new Set<unknown>();
+  const executeLate: Script = (response, requestId) => {
+    sockets.add(response.socket);
+    setTimeout(execute, 400, response, requestId);
+  };
+  const client = await connectClient([executeLate, refuse], 60_000, 2000);
+  const results = await Promise.all(Array.from({ length: 1000 }, () => client.holdSeats(HOLD)));
+  assert.deepEqual(new Set(results.map(({ status }) => status)), new Set(["OK"]));
+  assert.equal(receivedBodies.length, 1000);
+  assert.ok(sockets.size < 1000, `${sockets.size} connections`);
+});
+
+void test("refuses the calls that get no connection, and opens few at once", async (context) => {
+  let connectionCount = 0;
+  const server = createTcpServer((socket) => {
+    connectionCount++;
+    socket.on("error", () => undefined).resume();
+  });
+  context.after(() => server.close());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const endpoints = [`https://127.0.0.1:${(server.address() as AddressInfo).port}`];
+  const client = new SeatlogClient({ endpoints, timeoutMs: 500 });
+  const results = await Promise.all(Array.from({ length: 200 }, () => client.holdSeats(HOLD)));
+  client.close();
+  assert.deepEqual(new Set(results.map(({ outcome }) => outcome)), new Set(["refused"]));
+  assert.ok(connectionCount <= 32, `${connectionCount} connections`);
 });
 
 void test("ignores the response to another read", async () => {
@@ -195,7 +228,13 @@ void test("moves from a removed member to its successor, and names the epoch the
     createScript(200, { clusterId: "c", epoch: 3, self, members: [successor] })(response, "");
   };
 
-  for (let count = 0; count < 200 && (await client.holdSeats(HOLD)).status !== "OK"; count++) await sleep(50);
+  for (let count = 0; count < 200; count++) {
+    const { outcome } = await client.holdSeats(HOLD);
+    // The removal must not end an open request.
+    assert.notEqual(outcome, "unknown");
+    if (outcome === "executed") break;
+    await sleep(50);
+  }
 
   assert.equal(minEpoch, "c/3");
 });

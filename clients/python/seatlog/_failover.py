@@ -5,16 +5,15 @@ import queue
 import random
 import re
 import ssl
-import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from os import PathLike
 from typing import TypeVar
 
 from seatlog._attempt import Answer, Attempt, Failure, HttpCall, NoAnswer, Refusal, UnusableId, classify_attempt
 from seatlog._members import MemberList
-from seatlog._replica import Replica
+from seatlog._replica import HttpRequest, HttpResponse, Replica, TransportFailure
 from seatlog.errors import CursorExpiredError, InvalidRequestError, SeatlogError
 
 T = TypeVar("T")
@@ -24,6 +23,8 @@ _SUSPICION_S = 5.0
 _RETRY_DELAY_S = 0.2
 # Further retries would add to an overload.
 _MAX_REFUSALS_PER_REPLICA = 3
+# The fraction of its timeout after which a call leaves a backlog. Sent later, it would probably end as unknown.
+_MAX_BACKLOG_FRACTION = 0.75
 _LOOPBACK_HOST = re.compile(r"localhost|127(\.\d+){3}|::1")
 
 
@@ -32,7 +33,9 @@ class _Target:
     """The state of one replica within one call."""
 
     replica: Replica
-    is_pending: bool = False
+    # The attempt that is queued or sent, and has no result yet.
+    request: HttpRequest | None = None
+    is_sent: bool = False
     not_before_s: float = 0
     remaining_refusals: int = _MAX_REFUSALS_PER_REPLICA
 
@@ -50,7 +53,7 @@ class _CallState:
         self._unusable_id: UnusableId | None = None
 
     def record_failure(self, target: _Target, failure: Failure | SeatlogError) -> None:
-        target.is_pending = False
+        target.request = None
         delay_s = _RETRY_DELAY_S
         if isinstance(failure, NoAnswer):
             self._no_answer = failure
@@ -68,18 +71,36 @@ class _CallState:
         target.not_before_s = time.monotonic() + delay_s * random.uniform(1, 1.5)
 
     def list_pending(self) -> list[_Target]:
-        return [target for target in self._targets if target.is_pending]
+        return [target for target in self._targets if target.request]
+
+    def withdraw_attempts(self) -> list[_Target]:
+        """Takes the attempts that still wait for a connection out of their queues, and returns their targets."""
+        withdrawn = [t for t in self._targets if t.request and not t.is_sent and t.replica.withdraw_request(t.request)]
+        for target in withdrawn:
+            target.request = None
+            target.not_before_s = time.monotonic()
+        return withdrawn
+
+    def is_in_backlog(self) -> bool:
+        """Whether the call only waits behind others of this client, and can still be refused."""
+        pending = self.list_pending()
+        may_have_executed = any(t.is_sent for t in pending) or (self._is_command and self._no_answer is not None)
+        return not may_have_executed and any(target.replica.has_backlog() for target in pending)
 
     def find_next_target(self) -> _Target | None:
         # Only an attempt that is still open can return the result.
         if self._unusable_id:
             return None
         is_unresolved = self._is_command and self._no_answer is not None
-        candidates = (t for t in self._targets if not t.is_pending and (t.remaining_refusals > 0 or is_unresolved))
+        candidates = (t for t in self._targets if not t.request and (t.remaining_refusals > 0 or is_unresolved))
         return min(candidates, key=lambda target: target.not_before_s, default=None)
 
     def conclude_call(self) -> Failure:
         """A command is unknown if any attempt is, and otherwise refused or rejected."""
+        for target in self.withdraw_attempts():
+            is_overloaded = time.monotonic() - target.replica.backlog_answer_s < _SUSPICION_S
+            cause = f"{target.replica.url.netloc}: no free connection in time"
+            self._refusal = Refusal("OVERLOADED" if is_overloaded else "NO_QUORUM", int(_RETRY_DELAY_S * 1000), cause)
         if self._unusable_id:
             return self._unusable_id
         pending = self.list_pending()
@@ -89,7 +110,7 @@ class _CallState:
         is_inconclusive = isinstance(self._rejection, CursorExpiredError) and failure is not None
         if self._rejection and not (self._is_command and no_answer) and not is_inconclusive:
             raise self._rejection
-        return failure or NoAnswer("no attempt in time")
+        return failure or Refusal("OVERLOADED", 0, "no attempt in time")
 
 
 class Failover:
@@ -124,34 +145,65 @@ class Failover:
             self._members = self._members.copy_without_connections()
             self._process_id = os.getpid()
         headers = self._create_headers(call)
-        deadline_s = time.monotonic() + self._timeout_s + call.wait_s
         state = _CallState(self._members.replicas, is_command=call.body is not None)
         self._members.query_if_due(headers)
-        completed: queue.SimpleQueue[tuple[_Target, Attempt[T]]] = queue.SimpleQueue()
+        try:
+            return self._run_attempts(call, headers, state) or state.conclude_call()
+        finally:
+            state.withdraw_attempts()
+
+    def _run_attempts(self, call: HttpCall[T], headers: dict[str, str], state: _CallState) -> Answer[T] | None:
+        deadline_s = time.monotonic() + self._timeout_s + call.wait_s
+        backlog_deadline_s = time.monotonic() + self._timeout_s * _MAX_BACKLOG_FRACTION
+        # An attempt of None means that the target's request has been sent.
+        events: queue.SimpleQueue[tuple[_Target, Attempt[T] | None]] = queue.SimpleQueue()
         hedge_at_s = 0.0
 
-        def run_attempt(target: _Target) -> None:
-            completed.put((target, _send_attempt(target.replica, call, headers)))
+        def start_attempt(target: _Target) -> None:
+            # It also runs after the call has ended, so that a late response ends the suspicion.
+            def handle_result(result: HttpResponse | TransportFailure) -> None:
+                attempt = classify_attempt(call, target.replica.url.netloc, result)
+                _record_attempt(target.replica, attempt)
+                events.put((target, attempt))
 
-        while (now_s := time.monotonic()) < deadline_s:
-            target = state.find_next_target()
-            if target is None and not state.list_pending():
-                break
-            start_at_s = max(target.not_before_s, hedge_at_s) if target else math.inf
-            if target and start_at_s <= now_s and completed.empty():
-                for silent in state.list_pending() if hedge_at_s else []:
-                    silent.replica.suspected_until_s = now_s + _SUSPICION_S
-                target.is_pending = True
-                hedge_at_s = now_s + self._hedge_delay_s + call.wait_s
-                threading.Thread(target=run_attempt, args=(target,), name="seatlog-attempt", daemon=True).start()
-                continue
+            def handle_sent() -> None:
+                target.is_sent = True
+                events.put((target, None))
+
+            target.is_sent = False
+            timeout_s = _ATTEMPT_TIMEOUT_S + call.wait_s
+            target.request = HttpRequest(call.path, call.body, headers, timeout_s, handle_result, handle_sent)
+            target.replica.enqueue_request(target.request)
+
+        while True:
+            now_s = time.monotonic()
+            target, pending = state.find_next_target(), state.list_pending()
+            if target is None and not pending:
+                return None
+            # While a replica answers a backlog, the delay is this client's own, and a hedge would add to it.
+            backlog_answer_s = max((other.replica.backlog_answer_s for other in pending), default=-math.inf)
+            due_at_s = max(hedge_at_s, backlog_answer_s + self._hedge_delay_s) if hedge_at_s else 0
+            start_at_s = max(target.not_before_s, due_at_s) if target else math.inf
+            if events.empty():
+                if now_s >= deadline_s or (now_s >= backlog_deadline_s and state.is_in_backlog()):
+                    return None
+                if target and start_at_s <= now_s:
+                    for silent in pending if hedge_at_s else []:
+                        silent.replica.suspected_until_s = now_s + _SUSPICION_S
+                    hedge_at_s = now_s + self._hedge_delay_s
+                    start_attempt(target)
+                    continue
+            wake_at_s = min(start_at_s, backlog_deadline_s if now_s < backlog_deadline_s else deadline_s)
             with contextlib.suppress(queue.Empty):
-                target, attempt = completed.get(timeout=max(0, min(start_at_s, deadline_s) - now_s))
+                target, attempt = events.get(timeout=max(0, wake_at_s - now_s))
                 if isinstance(attempt, Answer):
                     return attempt
-                state.record_failure(target, attempt)
-                hedge_at_s = 0
-        return state.conclude_call()
+                if attempt is None:
+                    hedge_at_s = time.monotonic() + self._hedge_delay_s + call.wait_s
+                    state.withdraw_attempts()
+                else:
+                    state.record_failure(target, attempt)
+                    hedge_at_s = 0
 
     def _create_headers(self, call: HttpCall[T]) -> dict[str, str]:
         headers = {} if call.body is None else {"content-type": "application/json"}
@@ -169,10 +221,8 @@ class Failover:
             self._members.close()
 
 
-def _send_attempt(replica: Replica, call: HttpCall[T], headers: Mapping[str, str]) -> Attempt[T]:
-    """An attempt continues after its call has ended, so that a late response ends the suspicion."""
-    result = replica.send_request(call.path, call.body, headers, _ATTEMPT_TIMEOUT_S + call.wait_s)
-    attempt = classify_attempt(call, replica.url.netloc, result)
+def _record_attempt(replica: Replica, attempt: Attempt[T]) -> None:
     is_faulty = isinstance(attempt, NoAnswer) or (isinstance(attempt, Refusal) and attempt.status == "NO_QUORUM")
     replica.suspected_until_s = time.monotonic() + _SUSPICION_S if is_faulty else 0
-    return attempt
+    if not is_faulty and replica.has_backlog():
+        replica.backlog_answer_s = time.monotonic()

@@ -1,5 +1,6 @@
 import contextlib
 import copy
+import functools
 import json
 import ssl
 import threading
@@ -8,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 from typing import Any
 
-from seatlog._replica import Replica, TransportFailure
+from seatlog._replica import HttpRequest, HttpResponse, Replica, TransportFailure
 
 _FIRST_QUERY_DELAY_S = 1.0
 _QUERY_INTERVAL_S = 10.0
@@ -52,12 +53,10 @@ class MemberList:
                 return
             self._query_at_s = time.monotonic() + _FIRST_QUERY_DELAY_S
         for source in self.replicas:
-            threading.Thread(
-                target=self._query_members, args=(source, headers), name="seatlog-members", daemon=True
-            ).start()
+            on_result = functools.partial(self._handle_result, source)
+            source.enqueue_request(HttpRequest("/v1/members", None, headers, _QUERY_INTERVAL_S, on_result))
 
-    def _query_members(self, source: Replica, headers: Mapping[str, str]) -> None:
-        result = source.send_request("/v1/members", None, headers, _QUERY_INTERVAL_S)
+    def _handle_result(self, source: Replica, result: HttpResponse | TransportFailure) -> None:
         if isinstance(result, TransportFailure) or result.status_code == HTTPStatus.SERVICE_UNAVAILABLE:
             return
         with self._lock:

@@ -1,9 +1,11 @@
 import json
 import os
+import socket
 import threading
 import time
 import unittest
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import TypeAlias
 from unittest import mock
@@ -112,6 +114,16 @@ class FailoverTest(unittest.TestCase):
         result = hold_seat(self.connect_client(expire))
         self.assertEqual((type(result), result.status), (Unknown, "REQUEST_EXPIRED"))
         self.assertEqual(hold_seat(self.connect_client(execute_late, expire_and_notify)).status, "OK")
+
+    def test_refuses_the_calls_that_get_no_connection_and_opens_few_at_once(self) -> None:
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0), backlog=256))
+        client = self.enterContext(SeatlogClient([f"https://127.0.0.1:{listener.getsockname()[1]}"], timeout_s=0.5))
+        with ThreadPoolExecutor(200) as executor:
+            self.assertEqual({type(result) for result in executor.map(hold_seat, [client] * 200)}, {Refused})
+        listener.setblocking(False)
+        with self.assertRaises(BlockingIOError):
+            for _ in range(100):
+                self.enterContext(listener.accept()[0])
 
     def test_ignores_the_response_to_another_read(self) -> None:
         client = self.connect_client(*(create_script(200, seat=seat, state="FREE") for seat in (2, 1)))
