@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -34,20 +35,15 @@ class ProxyConfigurationTest {
     private static final String AUTHORIZATION = "--oauth2-bearer $(cat security/client-token)";
 
     private final Closer closer = Closer.create();
+    private final Map<Integer, Integer> delayedPorts = new HashMap<>();
     private TestDeployment deployment;
 
     @Test
     void nginxAndHaproxyServeBothApisAndFailOver(@TempDir Path directory) throws Exception {
         requirePrograms("nginx", "haproxy", "curl");
         try (closer) {
-            deployment = TestDeployment.createWithTls(directory);
-            closer.register(deployment::close);
-            deployment.initializeReplicas();
-            deployment.startReplicas();
-            runScript("cat security/sydney.pem security/sydney-key.pem >proxy.pem");
-            List<ReplicaConfig> proxies = PortLayout.assignFreePorts(List.of("nginx", "haproxy"));
-            startNginx(proxies.getFirst());
-            startProcess("haproxy", "-db", "-f", writeConfig("haproxy/haproxy.cfg", proxies.getLast()));
+            startReplicas(directory);
+            List<ReplicaConfig> proxies = startProxies();
 
             int seat = 0;
             for (ReplicaConfig proxy : proxies) {
@@ -70,6 +66,50 @@ class ProxyConfigurationTest {
         }
     }
 
+    @Test
+    void nginxAndHaproxyUseAReplicaAtARoundTripOf250Millis(@TempDir Path directory) throws Exception {
+        requirePrograms("nginx", "haproxy", "curl");
+        try (closer) {
+            startReplicas(directory);
+            for (ReplicaConfig replica : deployment.config.replicas()) {
+                for (int port : List.of(replica.httpPort(), replica.grpcPort())) {
+                    delayedPorts.put(
+                            port,
+                            closer.register(new DelayingProxy(port, Duration.ofMillis(250)))
+                                    .getPort());
+                }
+            }
+            List<ReplicaConfig> proxies = startProxies();
+
+            deployment.stopReplica("sydney");
+            int seat = 0;
+            for (ReplicaConfig proxy : proxies) {
+                waitUntilReady(proxy);
+                checkHttp(proxy, ++seat);
+                checkGrpc(proxy, ++seat);
+            }
+        }
+    }
+
+    private void startReplicas(Path directory) throws Exception {
+        deployment = TestDeployment.createWithTls(directory);
+        closer.register(deployment::close);
+        deployment.initializeReplicas();
+        deployment.startReplicas();
+    }
+
+    private List<ReplicaConfig> startProxies() throws Exception {
+        runScript("cat security/sydney.pem security/sydney-key.pem >proxy.pem");
+        List<ReplicaConfig> proxies = PortLayout.assignFreePorts(List.of("nginx", "haproxy"));
+        startNginx(proxies.getFirst());
+        startProcess("haproxy", "-db", "-f", writeConfig("haproxy/haproxy.cfg", proxies.getLast()));
+        return proxies;
+    }
+
+    private String formatUpstream(int port) {
+        return "127.0.0.1:" + delayedPorts.getOrDefault(port, port);
+    }
+
     private String writeConfig(String name, ReplicaConfig proxy) throws IOException {
         String text = Files.readString(Manual.ROOT.resolve("deploy").resolve(name))
                 .replace("/etc/seatlog", deployment.directory.toString())
@@ -78,8 +118,8 @@ class ProxyConfigurationTest {
                 .replaceAll(" :?8444 ", " 127.0.0.1:" + proxy.grpcPort() + " ");
         for (int index = 0; index < deployment.config.replicas().size(); index++) {
             ReplicaConfig replica = deployment.config.replicas().get(index);
-            text = text.replace("10.0.0." + (index + 1) + ":7000", "127.0.0.1:" + replica.httpPort())
-                    .replace("10.0.0." + (index + 1) + ":7100", "127.0.0.1:" + replica.grpcPort());
+            text = text.replace("10.0.0." + (index + 1) + ":7000", formatUpstream(replica.httpPort()))
+                    .replace("10.0.0." + (index + 1) + ":7100", formatUpstream(replica.grpcPort()));
         }
         assertThat(text).doesNotContain("10.0.0.");
         return Files.writeString(deployment.directory.resolve(proxy.name() + ".conf"), text)
@@ -176,5 +216,12 @@ class ProxyConfigurationTest {
         assertThat(runScript("for _ in {1..20}; do " + read + "; done")).contains("X-Cache: HIT", "Age: 2");
         assertThat(runScript(read + " >/dev/null; " + formatCurl(nginx, path, "-I")))
                 .startsWith("HTTP/1.1 401");
+        for (String header : List.of("Sec-Fetch-Site: cross-site", "Origin: https://other.example")) {
+            assertThat(runScript(read + " >/dev/null; " + read + " -H '" + header + "'"))
+                    .startsWith("HTTP/1.1 403");
+        }
+        assertThat(runScript(read + " >/dev/null; " + read + " -H 'Seatlog-Min-Epoch: " + deployment.config.clusterId()
+                        + "/9'"))
+                .startsWith("HTTP/1.1 503");
     }
 }
