@@ -19,10 +19,24 @@ would lose them in a transfer. Keeping the files whenever the sums do not overla
 
 **Cost.** Snapshots have format 4, with 6 KB more per absent replica. A laggard executes its backlog before it saves a peer's snapshot, instead of meanwhile.
 
-**Limit.** Only complete checkpoints can be compared. A replica that is cut off within 250 ms of its first wrong result, or crashes within
-about a second of it and before any dispute, has none that includes it. If it then needs a snapshot, that corrects its state with no
-report. `replicaThatCrashesBeforeTheCheckpointOfItsWrongResultStops` is expected to fail. Peers would have to keep a hash per command.
+## Results after the last checkpoint
 
-A developer (a model) found no small fix, and built none. The replica has only part of that checkpoint's commands, and its peers have only the sum of all, so neither
-side can compute the other's value. Shorter checkpoints or logged announcements only narrow the window. Closing it takes a hash per instance in the
-snapshots, or a peer's confirmation before each answer.
+Only complete checkpoints were compared. A replica that was cut off within 250 ms of its first wrong result, or crashed within about a second of it, had none that included it.
+A snapshot then corrected its state with no report. The replica has only part of that checkpoint's commands, and its peers had only the sum of all.
+
+| Option | Why not |
+|---|---|
+| Shorter checkpoints | They only narrow the window. |
+| Sums per instance after each replica's last report | A replica whose reports are lost goes on executing, so the peers do not know where its results end. |
+| Compare with the snapshot's deduplication table | It has every result, but only for the retry window, and most absences that need a snapshot are longer. |
+| **Sums of each coordinator's last instances** | Chosen. A replica answers the commands of its own instances, and proposes no more once it has failed. So they stay for any absence, and need no report. |
+
+The laggard compares them before it installs a snapshot. It stops if a quorum confirms the snapshot at that checkpoint, and otherwise keeps its state and waits.
+
+**Cost.** Snapshot format 6, with up to 16 KB per coordinator, and one map entry per executed batch. Clusters of version 1 keep format 5, and the gap.
+
+**Tests.** In `DivergenceTest`, `replicaThatCrashesBeforeTheCheckpointOfItsWrongResultStops`, which had been expected to fail, and the two after it.
+
+**What remains.** A fault that is only in memory ends with a crash, and the replay gives the right result. If the crash directly follows the wrong answer, only the client has seen it,
+so no fix exists short of a sync or a peer's confirmation before each answer. `replicaWhoseFaultInMemoryEndsWithItsCrashStops` is expected to fail.
+Nor are these compared: an instance of which only some commands have executed early, and a retry that was answered from another coordinator's instance.

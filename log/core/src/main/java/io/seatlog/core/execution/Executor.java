@@ -195,7 +195,8 @@ public final class Executor {
             case ExecutorInput.RetainSums retain -> accumulator.retainSums(retain.reportedCheckpoints());
             case ExecutorInput.Flush _ -> {
                 executeReadyInstances();
-                output.accept(new ExecutorOutput.Flushed());
+                output.accept(
+                        new ExecutorOutput.Flushed(accumulator.getRetainedSums().instanceSums()));
             }
         }
     }
@@ -402,7 +403,9 @@ public final class Executor {
 
             @Override
             public void onApplied(int batchIndex, Results results, long resultSum) {
-                accumulator.addResults(orderedIds.get(batchIndex).timestamp(), resultSum);
+                int commandCount = orderedBatches.get(batchIndex).batch().commandCount();
+                accumulator.addResults(
+                        config.getEpoch(), orderedIds.get(batchIndex), commandCount, results.getCount(), resultSum);
                 reportResults(batchIndex, results, newWatermark);
             }
         });

@@ -1,6 +1,7 @@
 package io.seatlog.core.execution;
 
 import io.seatlog.command.Results;
+import io.seatlog.core.model.InstanceSums;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.Seal;
 
@@ -38,7 +39,7 @@ public sealed interface ExecutorOutput {
     record EpochStarted(long number) implements ExecutorOutput {}
 
     /** The preceding {@link Progress} reflects every input before an {@link ExecutorInput.Flush}: nothing more can execute. */
-    record Flushed() implements ExecutorOutput {}
+    record Flushed(InstanceSums instanceSums) implements ExecutorOutput {}
 
     record PartCaptured(CapturedPart part) implements ExecutorOutput {}
 }

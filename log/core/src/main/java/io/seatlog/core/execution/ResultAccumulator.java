@@ -1,6 +1,7 @@
 package io.seatlog.core.execution;
 
 import io.seatlog.command.Epoch;
+import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.RetainedSums;
 import io.seatlog.core.model.TimestampVector;
@@ -15,6 +16,8 @@ final class ResultAccumulator {
     /** By checkpoint above the watermark, the sum of the executed commands since the checkpoint before it. */
     private final NavigableMap<Long, Long> partialSums = new TreeMap<>();
 
+    private final InstanceSumRecorder instanceSums = new InstanceSumRecorder();
+
     private ResultSums sums = ResultSums.createEmpty(0);
     private RetainedSums retainedSums = RetainedSums.EMPTY;
 
@@ -23,14 +26,17 @@ final class ResultAccumulator {
     }
 
     RetainedSums getRetainedSums() {
-        return retainedSums;
+        return retainedSums.withInstanceSums(instanceSums.copySums());
     }
 
     NavigableMap<Long, Long> copyPartialSums() {
         return new TreeMap<>(partialSums);
     }
 
-    void addResults(long timestamp, long resultSum) {
+    /** {@code resultSum} is that of {@code resultCount} of the instance's {@code commandCount} commands. */
+    void addResults(Epoch epoch, InstanceId id, int commandCount, int resultCount, long resultSum) {
+        instanceSums.addResults(epoch, id, commandCount, resultCount, resultSum);
+        long timestamp = id.timestamp();
         if (timestamp > sums.origin()) {
             partialSums.merge(ResultSums.findCheckpoint(timestamp), resultSum, Long::sum);
         }
@@ -64,10 +70,12 @@ final class ResultAccumulator {
     void startEpoch(Epoch previous, Epoch next) {
         sums = sums.withLineage(sums.lineage().renumberSources(previous, next));
         retainedSums = RetainedSums.EMPTY;
+        instanceSums.startEpoch(next);
     }
 
     void restoreSnapshot(Snapshot snapshot) {
-        retainedSums = snapshot.retainedSums();
+        retainedSums = new RetainedSums(snapshot.retainedSums().ranges());
+        instanceSums.restoreSums(snapshot.retainedSums().instanceSums());
         sums = snapshot.resultSums();
         partialSums.clear();
         partialSums.putAll(snapshot.partialSums());

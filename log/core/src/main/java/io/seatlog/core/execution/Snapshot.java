@@ -6,6 +6,7 @@ import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.InstanceSums;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.RetainedSums;
 import java.util.AbstractList;
@@ -32,8 +33,10 @@ public record Snapshot(
         EpochState epochState,
         byte[] listenerState,
         List<byte[]> applierParts) {
-    /** Version 1 has no sums, version 2 no lineage, version 3 no retained sums, and version 4 neither epoch nor listener. */
-    private static final int FORMAT_VERSION = 5;
+    /** Version 1 has no sums, version 2 no lineage, version 3 no retained sums, version 4 neither epoch nor listener, and version 5 no instance sums. */
+    private static final int FORMAT_VERSION = 6;
+    /** What release 0.5.0 reads. */
+    private static final int FORMAT_VERSION_WITHOUT_INSTANCE_SUMS = 5;
 
     private static final byte[] NO_STATE = {};
 
@@ -122,7 +125,8 @@ public record Snapshot(
     /** Returns the form for disk and wire: a header, followed by {@link #applierParts}. */
     public List<byte[]> encodeParts() {
         var header = new ByteWriter(256);
-        header.writeVarint(FORMAT_VERSION);
+        boolean hasInstanceSums = !retainedSums.instanceSums().sums().isEmpty();
+        header.writeVarint(hasInstanceSums ? FORMAT_VERSION : FORMAT_VERSION_WITHOUT_INSTANCE_SUMS);
         header.writeVarint(watermark);
         header.writeVarint(executedCommands.size());
         executedCommands.forEach((id, indexes) -> {
@@ -142,6 +146,9 @@ public record Snapshot(
         epochState.encodeSeals(header);
         header.writeVarint(listenerState.length);
         header.writeBytes(listenerState, 0, listenerState.length);
+        if (hasInstanceSums) {
+            retainedSums.instanceSums().encodeSums(header);
+        }
         byte[] headerBytes = header.toByteArray();
         // The parts may be read from disk on demand.
         return new AbstractList<>() {
@@ -185,6 +192,9 @@ public record Snapshot(
         RetainedSums retainedSums = version <= 3 ? RetainedSums.EMPTY : RetainedSums.decodeRanges(header);
         EpochState epochState = version <= 4 ? EpochState.FIRST : EpochState.decodeSeals(header);
         byte[] listenerState = version <= 4 ? NO_STATE : header.readBytes(header.readCount());
+        if (version > FORMAT_VERSION_WITHOUT_INSTANCE_SUMS) {
+            retainedSums = retainedSums.withInstanceSums(InstanceSums.decodeSums(header));
+        }
         return new Snapshot(
                 watermark,
                 executedCommands,

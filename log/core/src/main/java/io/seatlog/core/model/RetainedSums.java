@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * so that a replica can compare its results with a snapshot after any absence.
  *
  * @param ranges by replica index
+ * @param instanceSums cover the results after that checkpoint
  */
-public record RetainedSums(List<Range> ranges) {
+public record RetainedSums(List<Range> ranges, InstanceSums instanceSums) {
     public static final RetainedSums EMPTY = new RetainedSums(List.of());
 
     /** A replay can end a second before the last report. */
@@ -32,6 +33,14 @@ public record RetainedSums(List<Range> ranges) {
                             ? sums
                             : recentSums.selectRange(newCheckpoint, PRECEDING_ENTRY_COUNT, FOLLOWING_ENTRY_COUNT));
         }
+    }
+
+    public RetainedSums(List<Range> ranges) {
+        this(ranges, InstanceSums.EMPTY);
+    }
+
+    public RetainedSums withInstanceSums(InstanceSums newSums) {
+        return new RetainedSums(ranges, newSums);
     }
 
     public RetainedSums advanceCheckpoints(TimestampVector reportedCheckpoints, ResultSums recentSums) {

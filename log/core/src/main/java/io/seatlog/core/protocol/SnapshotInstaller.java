@@ -5,6 +5,7 @@ import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.CapturePlan;
+import io.seatlog.core.execution.ExecutorOutput;
 import io.seatlog.core.protocol.admission.Submissions;
 import io.seatlog.core.protocol.catchup.BacklogLimit;
 import io.seatlog.core.protocol.catchup.CheckpointTracker;
@@ -152,10 +153,11 @@ final class SnapshotInstaller {
         feed.pauseExecution(this::saveFetchedCheckpoint);
     }
 
-    private void saveFetchedCheckpoint() {
+    private void saveFetchedCheckpoint(ExecutorOutput.Flushed flushed) {
         Checkpoint checkpoint = Objects.requireNonNull(fetchedCheckpoint);
         fetchedCheckpoint = null;
-        if (comparison.checkSnapshot(checkpoint.header()) && compaction.saveCheckpoint(checkpoint, true)) {
+        if (comparison.checkSnapshot(checkpoint.header(), flushed.instanceSums())
+                && compaction.saveCheckpoint(checkpoint, true)) {
             installingCheckpoint = checkpoint;
         } else {
             finishInstallation();

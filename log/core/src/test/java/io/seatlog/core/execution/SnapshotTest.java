@@ -68,6 +68,17 @@ class SnapshotTest {
     }
 
     @Test
+    void versionSixAddsInstanceSums() {
+        String hex = "06" + EPOCH_HEADER_HEX.substring(2) + "02" + "070a" + "ff".repeat(8) + "0105" + "00".repeat(8);
+
+        Snapshot snapshot = decodeHeader(hex);
+
+        assertThat(snapshot.retainedSums().instanceSums().sums())
+                .isEqualTo(Map.of(new InstanceId(7, 10), -1L, new InstanceId(1, 15), 0L));
+        assertThat(snapshot.encodeParts()).containsExactly(HexFormat.of().parseHex(hex), APPLIER_PART);
+    }
+
+    @Test
     void carriesBothSealsAndTheListenersState() {
         Epoch second = Epoch.createFirst(3, 1, 1)
                 .createSuccessor()
@@ -107,8 +118,8 @@ class SnapshotTest {
     @Test
     void rejectsUnknownVersion() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> decodeHeader("06" + HEADER_HEX.substring(2)))
-                .withMessage("snapshot has format version 6; this release reads versions 1 to 5");
+                .isThrownBy(() -> decodeHeader("07" + HEADER_HEX.substring(2)))
+                .withMessage("snapshot has format version 7; this release reads versions 1 to 6");
     }
 
     @Test

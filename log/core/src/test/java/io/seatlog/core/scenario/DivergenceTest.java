@@ -5,6 +5,7 @@ import static io.seatlog.command.LogStatus.State.DIVERGED;
 import static io.seatlog.command.LogStatus.State.SERVING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.command.Epoch;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
@@ -177,18 +178,60 @@ class DivergenceTest extends DivergenceScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "only complete checkpoints are compared", withExceptions = AssertionError.class)
     void replicaThatCrashesBeforeTheCheckpointOfItsWrongResultStops() {
-        startCluster(new Settings().enableEagerCompaction());
-        corruptKey(R4);
-        runCommands(SECOND);
-        runUntil(submitRequest(R4, createRequest("x", CORRUPTED_KEY))::isAcknowledged);
+        startWithWrongAnswer();
         crashReplicas(R4);
+        runCommands(6 * SECOND);
+        // The peers then know its last instances only from their snapshots.
+        cluster.replicas.subList(R0, R4).forEach(ScriptedReplica::startProcess);
         runCommands(6 * SECOND);
 
         getReplica(R4).startProcess();
 
         requireDivergenceWithOwnState(R4);
+    }
+
+    @Test
+    void replicaThatIsCutOffBeforeTheCheckpointOfItsWrongResultStops() {
+        startWithWrongAnswer();
+        long healingTime = cluster.getTime() + 6 * SECOND;
+        cluster.addDropRule(
+                packet -> cluster.getTime() < healingTime && (packet.sender() == R4 || packet.receiver() == R4));
+
+        runCommands(6 * SECOND);
+
+        requireDivergenceWithOwnState(R4);
+    }
+
+    @Test
+    void replicaKeepsTheStateOfItsLastWrongResultUntilAQuorumDecides() {
+        startWithWrongAnswer();
+        crashReplicas(R4);
+        runCommands(6 * SECOND);
+        crashReplicas(R0, R1);
+
+        getReplica(R4).startProcess();
+
+        runUntil(() ->
+                getReplica(R4).getNotices().stream().anyMatch(notice -> notice.startsWith("Installs no snapshot")));
+        getReplica(R0).startProcess();
+        requireDivergenceWithOwnState(R4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an answer does not wait until its result is logged", withExceptions = AssertionError.class)
+    void replicaWhoseFaultInMemoryEndsWithItsCrashStops() {
+        startCluster(new Settings().enableEagerCompaction().setClusterVersion(Epoch.SECOND_CLUSTER_VERSION));
+        getReplica(R4).isSnapshotSaveStalled = true;
+        corruptKey(R4);
+        runUntil(submitRequest(R4, createRequest("x", CORRUPTED_KEY))::isAcknowledged);
+        crashReplicas(R4);
+        getReplica(R4).isSnapshotSaveStalled = false;
+        runCommands(6 * SECOND);
+
+        getReplica(R4).startProcess();
+
+        runUntil(() -> getReplica(R4).getState() == DIVERGED);
     }
 
     @Test
@@ -289,6 +332,13 @@ class DivergenceTest extends DivergenceScenario {
         crashReplicas(R4);
         cluster.clearDropRules();
         runCommands(6 * SECOND);
+    }
+
+    private void startWithWrongAnswer() {
+        startCluster(new Settings().enableEagerCompaction().setClusterVersion(Epoch.SECOND_CLUSTER_VERSION));
+        corruptKey(R4);
+        runCommands(SECOND);
+        runUntil(submitRequest(R4, createRequest("x", CORRUPTED_KEY))::isAcknowledged);
     }
 
     private void requireDivergenceWithOwnState(int index) {

@@ -1,5 +1,6 @@
 package io.seatlog.core.testing;
 
+import io.seatlog.command.Epoch;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.Lookahead;
@@ -20,6 +21,7 @@ public final class Settings {
     private long maxSavedTableBytes = Long.MAX_VALUE;
     private int maxResultBytes;
     private int filterBits = 10;
+    private int clusterVersion = Epoch.FIRST_CLUSTER_VERSION;
 
     public Settings setReplicaCount(int count) {
         replicaCount = count;
@@ -77,6 +79,11 @@ public final class Settings {
         return this;
     }
 
+    public Settings setClusterVersion(int version) {
+        clusterVersion = version;
+        return this;
+    }
+
     public Settings setFilterBits(int bitCount) {
         filterBits = bitCount;
         return this;
@@ -94,7 +101,7 @@ public final class Settings {
     }
 
     public CoreConfig createConfig(int self) {
-        return new CoreConfig(
+        var config = new CoreConfig(
                 Thresholds.createDefault(replicaCount),
                 self,
                 1000 + self,
@@ -107,5 +114,6 @@ public final class Settings {
                 admissionHeadroom,
                 CoreConfig.DEFAULT_ADMISSION_STEP,
                 filterBits);
+        return config.withMembership(config.membership().withFirstClusterVersion(clusterVersion));
     }
 }

@@ -2,6 +2,7 @@ package io.seatlog.core.protocol.results;
 
 import com.google.common.primitives.Longs;
 import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.ExecutorOutput.Flushed;
 import io.seatlog.core.execution.ExecutorOutput.Progress;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.model.ResultSums;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /** Passes the gap-free prefix of each coordinator's proposals, and their decisions, from the instance store to the executor. */
 public final class ExecutorFeed {
@@ -24,7 +26,7 @@ public final class ExecutorFeed {
     private final Outbox outbox;
     private final long[] fedThrough;
     private final List<Instance> deferredDecisions = new ArrayList<>();
-    private final Queue<Runnable> flushListeners = new ArrayDeque<>();
+    private final Queue<Consumer<Flushed>> flushListeners = new ArrayDeque<>();
     private long highestProposalTimestamp;
     private long highestPredecessorTimestamp;
     private boolean isPaused;
@@ -80,7 +82,7 @@ public final class ExecutorFeed {
     }
 
     /** From the call of {@code onFlushed}, the executor's results do not change until {@link #resumeExecution}. */
-    public void pauseExecution(Runnable onFlushed) {
+    public void pauseExecution(Consumer<Flushed> onFlushed) {
         isPaused = true;
         flushExecutor(onFlushed);
     }
@@ -95,16 +97,16 @@ public final class ExecutorFeed {
      */
     public void finishExecution(Runnable onFlushed) {
         feedProposals(Long.MAX_VALUE);
-        flushExecutor(onFlushed);
+        flushExecutor(_ -> onFlushed.run());
     }
 
-    private void flushExecutor(Runnable onFlushed) {
+    private void flushExecutor(Consumer<Flushed> onFlushed) {
         flushListeners.add(onFlushed);
         outbox.sendToExecutor(new ExecutorInput.Flush());
     }
 
-    public void onFlushed() {
-        flushListeners.remove().run();
+    public void onFlushed(Flushed flushed) {
+        flushListeners.remove().accept(flushed);
     }
 
     public void resumeExecution() {

@@ -13,6 +13,7 @@ import io.seatlog.core.message.Message.ResultReport;
 import io.seatlog.core.message.Message.StateLoss;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.InstanceSums;
 import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.TimestampVector;
@@ -37,6 +38,9 @@ public final class ResultComparison {
     /** In the timestamps of executed commands, so that an idle executor gets no input. */
     private static final long RETENTION_INTERVAL = 5_000_000;
 
+    /** A snapshot whose results differ from this replica's in the incomplete {@code checkpoint}. */
+    private record RejectedSnapshot(int source, long checkpoint) {}
+
     private final int self;
     private final int replicaCount;
     private final ExecutorFeed feed;
@@ -51,6 +55,7 @@ public final class ResultComparison {
     private int outvotedMask;
 
     private @Nullable Diverged divergence;
+    private @Nullable RejectedSnapshot rejectedSnapshot;
     private long stateLossIncarnation;
     private long nextReportAt;
     private long nextRetentionCheckpoint;
@@ -177,12 +182,20 @@ public final class ResultComparison {
     }
 
     /** Returns whether a peer's snapshot may be installed. It can show that this replica has diverged. */
-    public boolean checkSnapshot(Snapshot snapshot) {
+    public boolean checkSnapshot(Snapshot snapshot, InstanceSums ownInstanceSums) {
         ResultSums sums = snapshot.resultSums();
         ResultSums comparableSums = snapshot.selectComparableSums(self, getOwnSums());
         // Sums are cumulative, so a quorum that confirms the recent ones confirms the retained ones too.
         stopIfOutvoted(sums, comparableSums.findDifference(getOwnSums()));
-        compareSums(List.of(attributeSums(sums.lineage().transfers().getLast().source(), comparableSums)));
+        int source = sums.lineage().transfers().getLast().source();
+        compareSums(List.of(attributeSums(source, comparableSums)));
+        long checkpoint = ownInstanceSums.findDifference(snapshot.retainedSums().instanceSums());
+        if (checkpoint > getOwnSums().through()) {
+            // Without an own sum at that checkpoint, no dispute could end.
+            stopIfOutvoted(sums, checkpoint);
+            rejectedSnapshot = new RejectedSnapshot(source, checkpoint);
+            return false;
+        }
         // The installation would erase this replica's side of an open dispute.
         return !hasDiverged()
                 && comparableSums.findDifference(getOwnSums()) == NO_CHECKPOINT
@@ -213,6 +226,11 @@ public final class ResultComparison {
         } else if (differingMask != 0) {
             notices.add("Serves nothing: its results differ from those of " + LogStatus.describeReplicas(differingMask)
                     + ", and no quorum confirms them; see docs/operations.md#disputed-results.");
+        } else if (rejectedSnapshot != null
+                && rejectedSnapshot.checkpoint > getOwnSums().through()) {
+            notices.add("Installs no snapshot: its last results differ from those of "
+                    + LogStatus.describeReplicas(1 << rejectedSnapshot.source)
+                    + ", and no quorum confirms either; see docs/operations.md#disputed-results.");
         }
     }
 
@@ -239,7 +257,9 @@ public final class ResultComparison {
         if (checkpoint == NO_CHECKPOINT || hasDiverged()) {
             return;
         }
-        ReplicaSums ownSums = attributeSums(self, getOwnSums().selectCheckpoint(checkpoint));
+        ReplicaSums ownSums = attributeSums(
+                self,
+                getOwnSums().selectCheckpoint(Math.min(checkpoint, getOwnSums().through())));
         int quorumMask = reports.findQuorumMask(reference, checkpoint, ownSums);
         if (quorumMask != 0) {
             var record = new Diverged(checkpoint, quorumMask);
