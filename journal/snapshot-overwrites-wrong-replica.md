@@ -19,6 +19,8 @@ would lose them in a transfer. Keeping the files whenever the sums do not overla
 
 **Cost.** Snapshots have format 4, with 6 KB more per absent replica. A laggard executes its backlog before it saves a peer's snapshot, instead of meanwhile.
 
+A change of the epoch dropped the retained sums, which a tester (a model) noticed in the code. They now follow the member IDs; see `ResultAccumulatorTest`.
+
 ## Results after the last checkpoint
 
 Only complete checkpoints were compared. A replica that was cut off within 250 ms of its first wrong result, or crashed within about a second of it, had none that included it.

@@ -18,7 +18,8 @@ class VotersTest {
     @CsvSource({"1, r0 r3 r4", "2, r0 r1 r2", "3, r0 r1 r2"})
     void configurationAppliesOnlyIfItsEpochIsLater(long reportedNumber, String expectedNames) {
         ClusterConfig config = ClusterConfig.create(List.of(createReplica(0), createReplica(1), createReplica(2)))
-                .withEpoch(2, new TreeMap<>(Map.of(0, createReplica(0), 3, createReplica(3), 4, createReplica(4))), 1, 1);
+                .withEpoch(
+                        2, new TreeMap<>(Map.of(0, createReplica(0), 3, createReplica(3), 4, createReplica(4))), 1, 1);
         Epoch.Builder reported = Epoch.newBuilder().setNumber(reportedNumber).setF(1);
         for (int id = 0; id < 3; id++) {
             ReplicaConfig replica = createReplica(id);

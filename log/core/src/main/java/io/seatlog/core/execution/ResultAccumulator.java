@@ -69,7 +69,7 @@ final class ResultAccumulator {
     /** The sums continue, but the replicas get other indexes. */
     void startEpoch(Epoch previous, Epoch next) {
         sums = sums.withLineage(sums.lineage().renumberSources(previous, next));
-        retainedSums = RetainedSums.EMPTY;
+        retainedSums = retainedSums.renumberReplicas(previous, next);
         instanceSums.startEpoch(next);
     }
 

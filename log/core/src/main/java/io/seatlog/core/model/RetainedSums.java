@@ -2,6 +2,7 @@ package io.seatlog.core.model;
 
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Epoch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -49,6 +50,18 @@ public record RetainedSums(List<Range> ranges, InstanceSums instanceSums) {
                 .toList());
     }
 
+    /** Gives the ranges of the members that stay, and the sources in their lineages, the indexes of {@code next}. */
+    public RetainedSums renumberReplicas(Epoch previous, Epoch next) {
+        return new RetainedSums(next.members().stream()
+                .map(member -> getRange(previous.findIndex(member.id())))
+                .map(range -> range.sums == null
+                        ? range
+                        : new Range(
+                                range.checkpoint,
+                                range.sums.withLineage(range.sums.lineage().renumberSources(previous, next))))
+                .toList());
+    }
+
     public @Nullable ResultSums getSums(int replica) {
         return getRange(replica).sums;
     }
@@ -74,6 +87,6 @@ public record RetainedSums(List<Range> ranges, InstanceSums instanceSums) {
     }
 
     private Range getRange(int replica) {
-        return replica < ranges.size() ? ranges.get(replica) : new Range(0, null);
+        return replica >= 0 && replica < ranges.size() ? ranges.get(replica) : new Range(0, null);
     }
 }
