@@ -23,6 +23,9 @@ public final class CatalogLimits {
 
     public static final long MAX_TTL_MS = 366L * 24 * 3_600_000;
 
+    /** The earliest opening time of a new command, in the year 2001. A lower value is probably in seconds. */
+    public static final long MIN_OPENING_TIME_MS = 1_000_000_000_000L;
+
     /** The latest Unix time in a command, in the year 2248. */
     public static final long MAX_TIME_MS = (1L << 43) - 1;
 

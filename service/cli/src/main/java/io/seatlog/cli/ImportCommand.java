@@ -30,10 +30,10 @@ import tools.jackson.databind.node.ObjectNode;
         description = "Load events and sold carts from CSV files. Run it again to resume.",
         exitCodeListHeading = "Exit codes:%n",
         exitCodeList = {
-            "0:Everything is loaded",
+            "0:Everything is loaded, and each event has the state that its rows name",
             "1:Error",
             "2:A file is invalid; nothing changed",
-            "3:Some events or carts failed; the others are loaded",
+            "3:Some events or carts failed or differ; the others are loaded",
             "4:The cluster executed nothing for --timeout"
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields

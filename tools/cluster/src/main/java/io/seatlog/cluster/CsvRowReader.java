@@ -1,11 +1,13 @@
 package io.seatlog.cluster;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -21,11 +23,13 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Streams the rows of a CSV file with a header. It accepts a byte order mark, any line ending, commas, semicolons or
- * tabs as separators, spaces around fields, empty rows, columns in any order and letter case, and additional named
- * columns, which it ignores.
+ * tabs as separators, spaces around fields, empty rows, title rows, columns in any order and spelling, and additional
+ * named columns, which it ignores.
  *
  * <p>A {@code column} parameter is an index into the {@code columnNames} that the reader was opened with. Invalid input
  * throws an {@link IllegalArgumentException} that names the file, the line, the column and the value.
@@ -33,16 +37,17 @@ import java.util.Locale;
 public final class CsvRowReader implements Closeable {
     private static final CharMatcher WHITESPACE = CharMatcher.whitespace();
     private static final int MAX_QUOTED_LENGTH = 200;
-    private static final int MAX_HEADER_BYTES = 4096;
+    private static final Pattern NUMBER = Pattern.compile("[\\s\"]*\\d+(\\.0+)?[\\s\"]*");
 
     private final String sourceName;
     private final List<String> columnNames;
     private final char separator;
+    private final Splitter fieldSplitter;
     private final CsvReader<CsvRecord> csvReader;
     private final Iterator<CsvRecord> records;
     private final int[] fieldIndexes;
     private List<String> header = List.of();
-    private int headerFieldCount;
+    private int namedFieldCount;
     private List<String> fields = List.of();
     private long lineNumber;
 
@@ -51,13 +56,8 @@ public final class CsvRowReader implements Closeable {
         this.columnNames = List.copyOf(columnNames);
         this.separator = separator;
         this.fieldIndexes = new int[columnNames.size()];
-        this.csvReader = CsvReader.builder()
-                .fieldSeparator(separator)
-                .detectBomHeader(true)
-                .allowExtraFields(true)
-                .allowMissingFields(true)
-                .trimWhitespacesAroundQuotes(true)
-                .ofCsvRecord(input, UTF_8);
+        this.fieldSplitter = Splitter.on(CharMatcher.anyOf("\r\n" + separator));
+        this.csvReader = CsvLayout.openRecords(input, separator);
         this.records = csvReader.iterator();
     }
 
@@ -71,12 +71,13 @@ public final class CsvRowReader implements Closeable {
         if (Files.isDirectory(file)) {
             throw new IllegalArgumentException(file + " is a directory, expected a CSV file");
         }
-        var input = new PushbackInputStream(Files.newInputStream(file), MAX_HEADER_BYTES);
+        var input = new PushbackInputStream(Files.newInputStream(file), CsvLayout.MAX_START_BYTES);
         try {
-            byte[] start = input.readNBytes(MAX_HEADER_BYTES);
+            byte[] start = input.readNBytes(CsvLayout.MAX_START_BYTES);
             input.unread(start);
-            return new CsvRowReader(file.toString(), input, findSeparator(start), columnNames)
-                    .readHeader(requiredCount);
+            CsvLayout layout = CsvLayout.findLayout(start, columnNames);
+            return new CsvRowReader(file.toString(), input, layout.separator(), columnNames)
+                    .readHeader(layout.headerLineNumber(), requiredCount);
         } catch (IOException | RuntimeException e) {
             input.close();
             throw e;
@@ -86,40 +87,44 @@ public final class CsvRowReader implements Closeable {
     /** Like {@link #open}, for {@code text} in memory. Errors name {@code sourceName}. */
     public static CsvRowReader fromText(String sourceName, String text, List<String> columnNames) {
         byte[] bytes = text.getBytes(UTF_8);
-        return new CsvRowReader(sourceName, new ByteArrayInputStream(bytes), findSeparator(bytes), columnNames)
-                .readHeader(columnNames.size());
+        CsvLayout layout = CsvLayout.findLayout(bytes, columnNames);
+        return new CsvRowReader(sourceName, new ByteArrayInputStream(bytes), layout.separator(), columnNames)
+                .readHeader(layout.headerLineNumber(), columnNames.size());
     }
 
-    /** No column name contains a separator, so the header is unambiguous. A tab beside another one is white space. */
-    private static char findSeparator(byte[] start) {
-        return new String(start, ISO_8859_1)
-                .lines()
-                .filter(line ->
-                        line.contains(",") || line.contains(";") || line.strip().contains("\t"))
-                .map(line -> line.contains(",") ? ',' : line.contains(";") ? ';' : '\t')
-                .findFirst()
-                .orElse(',');
-    }
-
-    private CsvRowReader readHeader(int requiredCount) {
+    private CsvRowReader readHeader(long headerLineNumber, int requiredCount) {
         String expectedHeader = String.join(",", columnNames);
-        if (!readNonEmptyRecord()) {
-            throw new IllegalArgumentException(sourceName + " is empty, expected the header " + expectedHeader);
-        }
-        header = fields.stream().map(CsvRowReader::normalizeName).toList();
+        do {
+            if (!readNonEmptyRecord()) {
+                throw new IllegalArgumentException(sourceName + " is empty, expected the header " + expectedHeader);
+            }
+            // Sorting a whole file moves its header below the data.
+            if (lineNumber < headerLineNumber && isDataRow()) {
+                throw createRowError("the row %s precedes the header in line %d, expected only a title there"
+                        .formatted(quoteRow(), headerLineNumber));
+            }
+        } while (lineNumber < headerLineNumber);
+        header = fields;
+        namedFieldCount = countFieldsWithoutEmptyTail();
+        List<String> keys = Lists.transform(header, CsvLayout::getColumnKey);
         for (int column = 0; column < fieldIndexes.length; column++) {
             String name = columnNames.get(column);
-            fieldIndexes[column] = header.indexOf(name);
+            fieldIndexes[column] = keys.indexOf(CsvLayout.getColumnKey(name));
             if (fieldIndexes[column] < 0 && column < requiredCount) {
-                throw createRowError("the header %s has no column %s, expected the header %s in the first row"
+                throw createRowError("the header %s has no column %s, expected the header %s"
                         .formatted(quoteRow(), name, expectedHeader));
             }
-            if (fieldIndexes[column] != header.lastIndexOf(name)) {
+            if (fieldIndexes[column] != keys.lastIndexOf(CsvLayout.getColumnKey(name))) {
                 throw createRowError("the header has the column " + name + " twice");
             }
         }
-        headerFieldCount = separator == ';' ? fields.size() : countFieldsWithoutEmptyTail();
         return this;
+    }
+
+    private boolean isDataRow() {
+        return countNumbers(fields) > 1
+                || (countFieldsWithoutEmptyTail() > 1
+                        && NUMBER.matcher(fields.getFirst()).matches());
     }
 
     /** Advances to the next row that is not empty. Returns false at the end of the file. */
@@ -127,16 +132,33 @@ public final class CsvRowReader implements Closeable {
         if (!readNonEmptyRecord()) {
             return false;
         }
-        // Semicolons also join the values of one field, so an additional empty field may be a shifted one.
-        if (separator == ';' && fields.size() != headerFieldCount) {
+        // Semicolons also join the values of one field, and commas the digits, so even an empty field may be a shifted
+        // one.
+        if (separator == ';' && fields.size() != header.size()) {
             throw createRowError("the row %s has %d fields, expected %d; put a field that contains ; in quotes"
-                    .formatted(quoteRow(), fields.size(), headerFieldCount));
+                    .formatted(quoteRow(), fields.size(), header.size()));
         }
-        if (fields.size() > headerFieldCount && countFieldsWithoutEmptyTail() > headerFieldCount) {
+        if ((separator == ',' && fields.size() > header.size()) || countFieldsWithoutEmptyTail() > namedFieldCount) {
             throw createRowError(
-                    "the row %s has more fields than the header's %d".formatted(quoteRow(), headerFieldCount));
+                    "the row %s has more fields than the header's %d; put a field that contains the separator in quotes"
+                            .formatted(quoteRow(), namedFieldCount));
+        }
+        if (separator == ',' && fields.size() < header.size()) {
+            checkShortRow();
         }
         return true;
+    }
+
+    /** The number of its fields cannot reveal a thousands separator. */
+    private void checkShortRow() {
+        for (int index = 1; index < fields.size(); index++) {
+            String number = fields.get(index - 1) + "," + fields.get(index);
+            if (fields.get(index).length() == 3 && number.matches("\\s*[1-9]\\d{0,2},\\d{3}")) {
+                throw createRowError(
+                        "%s may be one number or two, since the row has %d of %d fields; write all of them, and no thousands separator"
+                                .formatted(quote(number), fields.size(), header.size()));
+            }
+        }
     }
 
     private boolean readNonEmptyRecord() {
@@ -145,6 +167,7 @@ public final class CsvRowReader implements Closeable {
                 CsvRecord record = records.next();
                 fields = record.getFields();
                 lineNumber = record.getStartingLineNumber();
+                fields.forEach(this::checkLineBreaks);
                 if (countFieldsWithoutEmptyTail() > 0) {
                     return true;
                 }
@@ -157,6 +180,20 @@ public final class CsvRowReader implements Closeable {
         }
     }
 
+    /** Two stray quotes are valid CSV. Unlike the lines of a note, the rows between them have numbers between separators. */
+    private void checkLineBreaks(String field) {
+        if ((field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
+                && field.indexOf(separator) >= 0
+                && countNumbers(fieldSplitter.splitToList(field)) > 0) {
+            throw createRowError("the quoted field %s seems to enclose rows; close its quote, or remove its line breaks"
+                    .formatted(quote(field)));
+        }
+    }
+
+    private static long countNumbers(List<String> texts) {
+        return texts.stream().filter(NUMBER.asMatchPredicate()).count();
+    }
+
     private int countFieldsWithoutEmptyTail() {
         int count = fields.size();
         while (count > 0 && WHITESPACE.matchesAllOf(fields.get(count - 1))) {
@@ -166,8 +203,10 @@ public final class CsvRowReader implements Closeable {
     }
 
     public List<String> listIgnoredColumns() {
-        return header.stream()
-                .filter(name -> !name.isEmpty() && !columnNames.contains(name))
+        return IntStream.range(0, header.size())
+                .filter(index -> !Ints.contains(fieldIndexes, index))
+                .mapToObj(index -> normalizeName(header.get(index)))
+                .filter(name -> !name.isEmpty())
                 .toList();
     }
 
@@ -181,19 +220,17 @@ public final class CsvRowReader implements Closeable {
         return index >= 0 && index < fields.size() ? WHITESPACE.trimFrom(fields.get(index)) : "";
     }
 
-    /** Also accepts the suffix {@code .0}, which data frames write in a column that has empty cells. */
+    /** Accepts the forms of {@link CsvIntegers}. */
     public long getLong(int column, long min, long max) {
-        String text = getText(column);
+        String hint = "";
         try {
-            long value = Long.parseLong(text, 0, text.length() - (text.endsWith(".0") ? 2 : 0), 10);
+            long value = CsvIntegers.parseInteger(getText(column), separator == ',');
             if (value >= min && value <= max) {
                 return value;
             }
-        } catch (NumberFormatException _) {
-            // Reported below, with the range.
+        } catch (NumberFormatException e) {
+            hint = e.getMessage();
         }
-        // A spreadsheet writes the owner 123456789012 as 1.23457E+11.
-        String hint = text.matches("[-+.\\d]+[eE][-+]?\\d+") ? " without an exponent, which may hide lost digits" : "";
         throw createFieldError(column, "an integer from " + min + " to " + max + hint);
     }
 

@@ -25,7 +25,7 @@ class FaultScheduleTest {
             strings = {
                 HEADER + "5,cut,tokyo;sydney,\n9,disk_delay,,20\n",
                 HEADER + "9,disk_delay,*,20.0\n5,cut,tokyo;sydney",
-                "\uFEFFOffset_MS, Action ,TARGET,Value\r\n\r\n 5 , CUT , \"Tokyo; Sydney\" ,\r\n,,,\r\n9,Disk Delay,all,20,\r\n",
+                "\uFEFFOffset_MS, Action ,TARGET,Value\r\n\r\n 5 , CUT , \"Tokyo; Sydney\" ,\r\n,,,\r\n9,Disk Delay,all,20\r\n",
                 "offset_ms;action;target;value\n5;cut;\"tokyo;sydney\";\n;;;\n9;disk_delay;;20\n",
                 "\t\noffset_ms\taction\ttarget\tvalue\n5\tcut\ttokyo;sydney\t\n9\tdisk_delay\t\t20\n",
                 "value,target,comment,action,offset_ms\n,tokyo;sydney,\"one, way\",cut,5\n20,,,disk_delay,9\n"
@@ -63,6 +63,7 @@ class FaultScheduleTest {
                     1,loss,,5             | value is "5", expected a number from 0 to 1
                     1,loss,,NaN           | value is "NaN"
                     1,loss,,0,05          | the row "1,loss,,0,05" has more fields
+                    1,disk_delay,,2,      | the row "1,disk_delay,,2," has more fields
                     1,disk_delay,tokyo    | value is ""
                     1,bandwidth,tokyo,-1  | value is "-1"
                     """)

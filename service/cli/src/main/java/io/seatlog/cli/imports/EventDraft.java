@@ -46,6 +46,10 @@ final class EventDraft {
             state = settings.state();
         }
         opensAtMs = mergeValues(row, "opens_at", settings.opensAtMs(), opensAtMs);
+        if (state == EventState.CLOSED && opensAtMs != 0) {
+            throw row.createError("event " + eventId + " has the state closed and an opens_at; to open it at that time,"
+                    + " leave state empty, and to keep it closed, opens_at");
+        }
         limitGroup = mergeValues(row, "limit_group", settings.limitGroup(), limitGroup);
         ticketLimit = mergeValues(row, "ticket_limit", settings.ticketLimit(), ticketLimit);
     }
@@ -72,7 +76,7 @@ final class EventDraft {
             return new CreateEvent(
                     eventId,
                     EventState.CLOSED,
-                    0,
+                    state == EventState.CLOSED ? 0 : EventOpener.PENDING_OPENING_MS,
                     limitGroup,
                     (int) ticketLimit,
                     0,
@@ -82,9 +86,10 @@ final class EventDraft {
         }
     }
 
-    /** Returns true if the event is to open, now or at {@link #getOpensAtMs}. */
-    boolean isOpening() {
-        return state != EventState.CLOSED || opensAtMs != 0;
+    /** Returns null if no row has one. */
+    @Nullable
+    EventState getState() {
+        return state;
     }
 
     long getOpensAtMs() {

@@ -13,11 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.DateTimeParseException;
-import java.time.format.ResolverStyle;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,11 +53,6 @@ final class ImportRows implements Closeable {
             .toList();
     private static final Splitter LIST_SPLITTER =
             Splitter.on(CharMatcher.anyOf(" ;")).omitEmptyStrings();
-    private static final DateTimeFormatter TIME_FORMAT = new DateTimeFormatterBuilder()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
-            .appendPattern("[XXX][X]")
-            .toFormatter(Locale.ROOT)
-            .withResolverStyle(ResolverStyle.STRICT);
     private static final EventState[] INITIAL_STATES = {EventState.OPEN, EventState.CLOSED};
 
     final Path file;
@@ -122,7 +113,7 @@ final class ImportRows implements Closeable {
         SectionKind kind = reader.getEnum(Column.KIND.ordinal(), SectionKind.values());
         List<Integer> rowLengths = new ArrayList<>();
         for (String text : LIST_SPLITTER.split(reader.getText(Column.ROW_LENGTHS.ordinal()))) {
-            Integer rowLength = Ints.tryParse(text);
+            Integer rowLength = Ints.tryParse(text.replaceFirst("\\.0{1,2}$", ""));
             if (rowLength == null) {
                 throw reader.createFieldError(Column.ROW_LENGTHS.ordinal(), "integers with spaces between them");
             }
@@ -152,19 +143,15 @@ final class ImportRows implements Closeable {
     }
 
     private long getOpeningMillis() {
-        String text = reader.getText(Column.OPENS_AT.ordinal());
-        try {
-            long unixMillis = OffsetDateTime.parse(text.replace(' ', 'T'), TIME_FORMAT)
-                    .toInstant()
-                    .toEpochMilli();
-            if (unixMillis > 0 && unixMillis <= CatalogLimits.MAX_TIME_MS) {
-                return unixMillis;
-            }
-        } catch (DateTimeParseException | ArithmeticException _) {
-            // Reported below.
+        Instant time = OffsetTimes.parseTime(reader.getText(Column.OPENS_AT.ordinal()))
+                .orElseThrow(() -> reader.createFieldError(
+                        Column.OPENS_AT.ordinal(), "a time with its offset from UTC, such as 2027-03-01 10:00+01:00"));
+        Instant minTime = Instant.ofEpochMilli(CatalogLimits.MIN_OPENING_TIME_MS);
+        Instant maxTime = Instant.ofEpochMilli(CatalogLimits.MAX_TIME_MS);
+        if (time.isBefore(minTime) || time.isAfter(maxTime)) {
+            throw reader.createFieldError(Column.OPENS_AT.ordinal(), "a time from " + minTime + " to " + maxTime);
         }
-        throw reader.createFieldError(
-                Column.OPENS_AT.ordinal(), "a time with its offset from UTC, such as 2027-03-01 10:00+01:00");
+        return time.toEpochMilli();
     }
 
     private void requireEmpty(List<Column> columns, String expected) {

@@ -18,9 +18,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -39,6 +40,8 @@ public final class Importer {
         }
     }
 
+    private record EventVersion(EventDraft draft, long minVersion) {}
+
     /** The cost of a command on an event, in carts. */
     private static final int EVENT_COST = 8;
 
@@ -49,13 +52,17 @@ public final class Importer {
     public final Counts carts = new Counts();
 
     private final ImportPlan plan;
-    private final CatalogClient client;
+    private final EventReader eventReader;
     private final PacedSender sender;
     private final Consumer<String> printNotice;
     /** Their carts are not sent, since the seats may mean something else there. */
     private final LongHashSet failedEvents = new LongHashSet();
     /** They are not opened, since a seat that was sold may be free. */
     private final LongHashSet incompleteEvents = new LongHashSet();
+
+    private final LongHashSet createdEvents = new LongHashSet();
+    /** The last known state of each event that has not failed, without its sections. */
+    private final Long2ObjectHashMap<EventInfo> statesByEvent = new Long2ObjectHashMap<>();
 
     private List<CartRecord> batch = new ArrayList<>();
     private int batchItemCount;
@@ -72,7 +79,7 @@ public final class Importer {
             Duration stallTimeout,
             Consumer<String> printNotice) {
         this.plan = plan;
-        this.client = client;
+        eventReader = new EventReader(client::getEvent, stallTimeout);
         this.printNotice = printNotice;
         sender = new PacedSender(client::submit, rates, sales, stallTimeout, this::printProgressIfDue);
     }
@@ -91,36 +98,56 @@ public final class Importer {
     }
 
     private void createEvents() {
-        List<EventDraft> existingEvents = new ArrayList<>();
+        List<EventVersion> existingEvents = new ArrayList<>();
         for (EventDraft event : plan.getEvents()) {
             sender.sendCommand(event.buildCommand(), EVENT_COST, response -> {
                 switch (response.getStatus()) {
-                    case OK -> events.created++;
+                    case OK -> {
+                        events.created++;
+                        EventInfo.Builder created = EventInfo.newBuilder()
+                                .setState(response.getEventState())
+                                .setVersion(response.getVersion());
+                        statesByEvent.put(
+                                event.eventId,
+                                (response.hasOpensAtMs() ? created.setOpensAtMs(response.getOpensAtMs()) : created)
+                                        .build());
+                        createdEvents.add(event.eventId);
+                    }
                     case EVENT_EXISTS -> {
                         events.existing++;
-                        existingEvents.add(event);
+                        existingEvents.add(new EventVersion(event, response.getVersion()));
                     }
-                    default -> failEvent(event, response.getStatus().name());
+                    default -> skipEvent(event, response.getStatus().name());
                 }
             });
         }
         sender.awaitAllCommands();
-        Lists.partition(existingEvents, MAX_CONCURRENT_READS).forEach(this::compareEvents);
+        readEvents(existingEvents, this::compareEvent);
     }
 
-    private void compareEvents(List<EventDraft> drafts) {
-        List<CompletableFuture<EventInfo>> reads =
-                drafts.stream().map(event -> client.getEvent(event.eventId)).toList();
-        for (int index = 0; index < drafts.size(); index++) {
-            EventInfo existing = reads.get(index).join();
-            CatalogCommand.CreateEvent expected = drafts.get(index).buildCommand();
-            if (!Lists.transform(existing.getSectionsList(), Importer::convertSection)
-                            .equals(expected.sections())
-                    || existing.getLimitGroup() != expected.limitGroup()
-                    || existing.getTicketLimit() != expected.ticketLimit()) {
-                events.existing--;
-                failEvent(drafts.get(index), "it is " + existing.getState() + " with other sections or limits");
+    /** The replica that answers a read may not yet have executed the command that has reported the version. */
+    private void readEvents(List<EventVersion> versions, BiConsumer<EventDraft, EventInfo> onRead) {
+        for (List<EventVersion> group : Lists.partition(versions, MAX_CONCURRENT_READS)) {
+            List<EventInfo> infos = eventReader.readEvents(group.stream()
+                    .map(event -> new EventReader.Request(event.draft.eventId, event.minVersion))
+                    .toList());
+            for (int index = 0; index < group.size(); index++) {
+                onRead.accept(group.get(index).draft, infos.get(index));
             }
+        }
+    }
+
+    private void compareEvent(EventDraft draft, EventInfo existing) {
+        CatalogCommand.CreateEvent expected = draft.buildCommand();
+        if (Lists.transform(existing.getSectionsList(), Importer::convertSection)
+                        .equals(expected.sections())
+                && existing.getLimitGroup() == expected.limitGroup()
+                && existing.getTicketLimit() == expected.ticketLimit()) {
+            statesByEvent.put(
+                    draft.eventId, existing.toBuilder().clearSections().build());
+        } else {
+            events.existing--;
+            skipEvent(draft, "it is " + existing.getState() + " with other sections or limits");
         }
     }
 
@@ -133,7 +160,7 @@ public final class Importer {
                 .build());
     }
 
-    private void failEvent(EventDraft event, String reason) {
+    private void skipEvent(EventDraft event, String reason) {
         events.failed++;
         failedEvents.add(event.eventId);
         printNotice.accept(event.describeLocation() + " failed, and its carts are skipped: " + reason);
@@ -185,21 +212,49 @@ public final class Importer {
     }
 
     private void openEvents() {
+        List<EventVersion> changedEvents = new ArrayList<>();
         for (EventDraft event : plan.getEvents()) {
-            if (!event.isOpening() || failedEvents.contains(event.eventId)) {
-                continue;
+            EventInfo state = statesByEvent.get(event.eventId);
+            if (state != null) {
+                applyState(event, state, changedEvents);
             }
-            if (incompleteEvents.contains(event.eventId)) {
-                printNotice.accept(event.describeLocation() + " is not opened, because a cart in it failed");
-                continue;
-            }
-            // At a later version, an earlier import has opened the event, or somebody has changed it since.
-            sender.sendCommand(
-                    new CatalogCommand.OpenEvent(event.eventId, 1, event.getOpensAtMs()),
-                    EVENT_COST,
-                    response -> openedCount += response.getStatus() == Status.OK ? 1 : 0);
         }
         sender.awaitAllCommands();
+        while (!changedEvents.isEmpty()) {
+            List<EventVersion> versions = List.copyOf(changedEvents);
+            changedEvents.clear();
+            readEvents(versions, (event, state) -> applyState(event, state, changedEvents));
+            sender.awaitAllCommands();
+        }
+    }
+
+    /** @param changedEvents receives the event if somebody has changed it since {@code state} */
+    private void applyState(EventDraft event, EventInfo state, List<EventVersion> changedEvents) {
+        switch (EventOpener.decideChange(event, state, System.currentTimeMillis())) {
+            case EventOpener.Unchanged _ -> {}
+            case EventOpener.Difference difference -> {
+                printNotice.accept(event.describeLocation() + " " + difference.description());
+                if (difference.isFailure()) {
+                    events.failed++;
+                    events.created -= createdEvents.contains(event.eventId) ? 1 : 0;
+                    events.existing -= createdEvents.contains(event.eventId) ? 0 : 1;
+                }
+            }
+            case EventOpener.Change(CatalogCommand.EventCommand command) -> {
+                boolean isOpening = command instanceof CatalogCommand.OpenEvent;
+                if (isOpening && incompleteEvents.contains(event.eventId)) {
+                    printNotice.accept(event.describeLocation() + " is not opened, because a cart in it failed");
+                    return;
+                }
+                sender.sendCommand(command, EVENT_COST, response -> {
+                    if (response.getStatus() != Status.OK) {
+                        changedEvents.add(new EventVersion(event, command.version() + 1));
+                    } else if (isOpening) {
+                        openedCount++;
+                    }
+                });
+            }
+        }
     }
 
     private void printProgressIfDue() {

@@ -1,9 +1,13 @@
 package io.seatlog.cli.imports;
 
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -41,6 +45,18 @@ class ImportPlanTest {
             7,0,,,,,9,42,0,2 / 7,1,,,,,9,43,,2                   | line 5: owner is 43, expected 42
             7,0,,,,,9,42,0,2 / 7,0,,,,,9,42,1,2                  | line 4: in cart 9, items[1].firstSeat is 1, which overlaps
             7,1,,,,,9,42,,1 / 7,1,,,,,5,43,,1 / 7,1,,,,,6,43,,1 / 7,1,,,,,9,42,,1 | line 7: cart 9 also has earlier rows
+            8,0,general,2,000,,,,,,                              | line 4: the row "8,0,general,2,000,,,,,," has more fields
+            8,0,seated,2,500                                     | line 4: "2,500" may be one number or two
+            8,0,general,2.000                                    | line 4: capacity is "2.000", expected an integer from 1 to 1000000 without a separator
+            8,0,general,20.5                                     | line 4: capacity is "20.5"
+            7,1,,,,,9,9007199254740992.0,,2                      | line 4: owner is "9007199254740992.0", expected an integer from 1 to 9223372036854775807 as plain digits
+            7,1,,,,,9,1234567890123450.00,,2                     | line 4: owner is "1234567890123450.00"
+            8,0,general,50,closed,2020-03-01 10:00Z              | line 4: event 8 has the state closed and an opens_at
+            8,0,general,50,closed / 8,1,general,5,,2131-03-01 10:00Z | line 5: event 8 has the state closed and an opens_at
+            8,0,general,50,,1970-01-23 10:00Z                    | line 4: opens_at is "1970-01-23 10:00Z", expected a time from 2001
+            7,0,,,,,9,42,0,2 / 7,0,,,,,10,43,1,2                 | line 5: cart 10: first_seat is 1 and count is 2 in section 0 of event 7, which overlaps
+            8,0,,,,,9,42,0,2 / 8,0,,,,,10,43,1,2                 | line 5: cart 10: first_seat is 1 and count is 2 in section 0 of event 8, which overlaps
+            7,1,,,,,9,42,,50 / 7,1,,,,,10,43,,1                  | line 2: event 7: capacity is 50 in section 1, but the carts have a total count of 51
             """)
     void invalidFileIsRefusedWithItsLineAndValue(String rows, String message) {
         assertThatIllegalArgumentException()
@@ -52,6 +68,9 @@ class ImportPlanTest {
     @ValueSource(
             strings = {
                 "2031-03-01T09:00Z",
+                "2031-03-01 10:00:00 +0100",
+                "2031-03-01 10:00 +01:00",
+                "2031-03-01 09:00:00 UTC",
                 "2031-03-01 10:00:00+01",
                 "2031-03-01 10:30+0130",
                 "2031-03-01 04:00:00.000-05:00"
@@ -80,6 +99,42 @@ class ImportPlanTest {
         assertThat(expected).hasSize(3);
         assertThat(listContent(saved)).isEqualTo(expected);
         assertThat(notices).singleElement().asString().endsWith("ignoring the columns [venue]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            event,section,cart,owner,count,note / 7,0,9,42,1,"VIP / 7,0,10,43,1,none          | Unclosed quoted field
+            event,section,kind,capacity,note,state / 7,0,general,9,"old,closed                 | Unclosed quoted field
+            event,section,cart,owner,count,note / 7,0,9,42,1,"VIP / 7,0,10,43,1,size 5"        | line 2: the quoted field "VIP
+            note;event;section;cart;owner;count / "VIP;7;0;9;42;1 / size 5";7;0;10;43;1        | line 2: the quoted field "VIP
+            7,0,9,42,1 / event,section,cart,owner,count / 7,0,10,43,1                          | line 1: the row "7,0,9,42,1" precedes the header
+            event;section;kind;capacity / 7;0;general;2,000                                    | without a separator
+            event,section,kind,capacity,opensAtMs / 7,0,general,9,1930154400000                | has the column opensatms, expected opens_at
+            event,section,kind,capacity,limit_group,ticket_limit / 7,0,general,9,3,4 / 8,0,general,9,3,6 | line 3: event 8: ticket_limit is 6, expected 4 as for event 7
+            """)
+    void fileThatCouldBeMisreadIsRefusedWithTheCause(String lines, String message) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> checkFile(lines.replace(" / ", "\n")))
+                .withMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Spring tour, 2031\n\nevent,section,kind,capacity,ticket_limit\n7,0,seated,2000,4",
+                "sep=;\nevent;section;kind;capacity;ticketLimit;Name, first name\n7;0;seated;2\u00a0000;4,00;x",
+                "#TYPE System.Object\nevent,section,kind,capacity,ticket_limit\n\"=\"\"7\"\"\",0,seated,\"2,000\",4.00",
+                "event\tsection\tkind\tcapacity\tTicket Limit\tPrice (EUR, gross)\t\u672c\u043b\n7\t0\tseated\t2.000E+03\t4",
+                "event,section,note,kind,capacity,ticket_limit\n7,0,\"Hall 2,\n10115 Berlin\",seated,2000,4"
+            })
+    void ordinaryFormGivesTheSameEventInEachEncoding(String text) throws IOException {
+        List<Object> expected = listContent(checkFile("event,section,kind,capacity,ticket_limit\n7,0,seated,2000,4"));
+
+        for (Charset charset : List.of(UTF_8, UTF_16LE, UTF_16BE)) {
+            Path file = Files.writeString(directory.resolve("saved.csv"), "\uFEFF" + text, charset);
+            assertThat(listContent(ImportPlan.checkFiles(List.of(file), 2, notices::add)))
+                    .isEqualTo(expected);
+        }
     }
 
     private ImportPlan checkFile(String text) throws IOException {

@@ -22,6 +22,9 @@ import java.util.function.LongConsumer;
 public final class ViewRoutes {
     static final String MAX_STALENESS = "maxStalenessMs";
 
+    /** Whoever changes an event needs its version, and an import its sections. */
+    static final Access EVENT_ACCESS = Access.allowScopes(Scope.READ, Scope.CATALOG);
+
     private final ViewReader reader;
 
     public ViewRoutes(ViewReader reader) {
@@ -36,7 +39,7 @@ public final class ViewRoutes {
                                 "/v1/events/{eventId}",
                                 List.of(MAX_STALENESS),
                                 CachePolicy.ONE_SECOND,
-                                access,
+                                EVENT_ACCESS,
                                 this::getEvent)
                         .withShortcut(shortcut),
                 Route.createGet(

@@ -14,6 +14,7 @@ import io.seatlog.api.SectionMapInfo;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
 import io.seatlog.server.grpc.GrpcService;
+import java.util.Map;
 
 /** The CatalogViews gRPC service. */
 public final class ViewService extends CatalogViewsGrpc.CatalogViewsImplBase {
@@ -24,7 +25,15 @@ public final class ViewService extends CatalogViewsGrpc.CatalogViewsImplBase {
     }
 
     public GrpcService createService() {
-        return GrpcService.create(this, Access.allowScopes(Scope.READ));
+        return GrpcService.create(
+                this,
+                Map.of(
+                        "GetEvent",
+                        ViewRoutes.EVENT_ACCESS,
+                        "GetSectionMap",
+                        Access.allowScopes(Scope.READ),
+                        "ListCarts",
+                        Access.allowScopes(Scope.READ)));
     }
 
     @Override
