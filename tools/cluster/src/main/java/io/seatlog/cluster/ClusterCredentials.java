@@ -14,10 +14,12 @@ public final class ClusterCredentials {
             return ClientCredentials.PLAINTEXT.withClusterId(config.clusterId());
         }
         SecurityConfig security = config.security().get();
-        String token = System.getenv("SEATLOG_TOKEN");
-        return ClientCredentials.create(
-                        security.getAuthorityFile(),
-                        token == null ? security.readTokens().getFirst() : token)
+        return ClientCredentials.create(security.getAuthorityFile(), loadToken(security))
                 .withClusterId(config.clusterId());
+    }
+
+    public static String loadToken(SecurityConfig security) throws IOException {
+        String token = System.getenv("SEATLOG_TOKEN");
+        return token == null ? security.readTokens().getFirst() : token.strip();
     }
 }

@@ -5,13 +5,17 @@ import com.google.protobuf.util.JsonFormat;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.client.Change;
 import io.seatlog.client.Changes;
+import io.seatlog.client.ClientCredentials;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.CursorExpiredException;
 import io.seatlog.client.Endpoint;
 import io.seatlog.client.FeedQuery;
 import io.seatlog.client.FeedSubscription;
+import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -22,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -45,7 +50,7 @@ public record FeedCopier(ClientOptions cluster, String databaseUrl) {
                 request jsonb NOT NULL, response jsonb NOT NULL);
             """;
 
-    public static void main(String[] arguments) throws CursorExpiredException, InterruptedException {
+    public static void main(String[] arguments) throws CursorExpiredException, InterruptedException, IOException {
         if (arguments.length < 2) {
             throw new IllegalArgumentException("expected the arguments JDBC_URL HOST:GRPC_PORT...");
         }
@@ -54,7 +59,27 @@ public record FeedCopier(ClientOptions cluster, String databaseUrl) {
                 .map(address -> URI.create("//" + address))
                 .map(address -> new Endpoint(address.getHost(), address.getPort()))
                 .toList());
-        new FeedCopier(cluster, arguments[0]).copyUntilInterrupted();
+        new FeedCopier(cluster.withCredentials(loadCredentials(System.getenv())), arguments[0]).copyUntilInterrupted();
+    }
+
+    /** The token needs the scope {@code feed}. */
+    static ClientCredentials loadCredentials(Map<String, String> environment) throws IOException {
+        String token = environment.getOrDefault("SEATLOG_TOKEN", "");
+        if (token.isEmpty()) {
+            LOGGER.log(Level.WARNING, "SEATLOG_TOKEN is not set, so only a cluster without TLS will answer");
+            return ClientCredentials.PLAINTEXT;
+        }
+        String authorityFile = environment.get("SEATLOG_CA_FILE");
+        if (authorityFile != null) {
+            return ClientCredentials.create(Path.of(authorityFile), token);
+        }
+        String configName = environment.get("SEATLOG_CONFIG");
+        if (configName == null) {
+            throw new IllegalArgumentException("SEATLOG_TOKEN needs SEATLOG_CA_FILE, the path of the cluster's ca.pem");
+        }
+        Path config = Path.of(configName);
+        Path configFile = Files.isDirectory(config) ? config.resolve("cluster.toml") : config;
+        return ClientCredentials.create(configFile.resolveSibling("security/ca.pem"), token);
     }
 
     /** @throws CursorExpiredException if the copy is older than the feed's retention */

@@ -51,9 +51,9 @@ public final class GrpcSeatService {
                 Map.of(
                         "Submit",
                         Access.allowScopes(Scope.SELL, Scope.REFUND),
-                        // A client that only reads also opens one, to measure its round trips.
+                        // A client that only reads, be it ownership, also opens one, to measure its round trips.
                         "SubmitStream",
-                        Access.allowScopes(Scope.SELL, Scope.REFUND, Scope.READ),
+                        Access.allowScopes(Scope.SELL, Scope.REFUND, Scope.READ, Scope.FEED),
                         "GetSeat",
                         Access.allowScopes(Scope.READ),
                         "GetSeats",

@@ -59,9 +59,7 @@ public final class Connector {
                         .trustManager(security.getAuthorityFile().toFile())
                         .build();
         commonHead = " HTTP/1.1\r\nhost: " + replica.host() + "\r\n"
-                + (security == null
-                        ? ""
-                        : "authorization: Bearer " + security.readTokens().getFirst() + "\r\n");
+                + (security == null ? "" : "authorization: Bearer " + ClusterCredentials.loadToken(security) + "\r\n");
     }
 
     public String getName() {
