@@ -255,6 +255,7 @@ class Change(Executed):
     channel: str | None = None
     keeps_seat_count: bool = False
     carts: Sequence[SoldCart] = ()
+    transferred: bool = False
     sections: Sequence[SectionLayout] = ()
 
 

@@ -248,7 +248,7 @@ paths:
     get:
       operationId: getEvent
       summary: Read the state and the counts of each section, possibly stale.
-      security: [token: [read]]
+      security: [token: [read], token: [catalog]]
       parameters:
         - $ref: "#/components/parameters/eventId"
         - $ref: "#/components/parameters/maxStalenessMs"
@@ -712,6 +712,7 @@ components:
       properties:
         requestId: {$ref: "#/components/schemas/RequestId"}
         carts: {type: array, items: {$ref: "#/components/schemas/SoldCart"}}
+        transferred: {type: boolean, description: "Their owners did not buy them, so they count against no ticket limit."}
     Hold:
       description: Set notAfterMs, so that no late repetition holds again.
       x-proto-message: CatalogRequest.Hold

@@ -387,13 +387,21 @@ public sealed interface CatalogCommand {
         }
     }
 
-    /** Creates sold carts in open or closed events, in order. Each cart succeeds or fails by itself. */
-    record ImportCarts(List<SoldCart> carts) implements CatalogCommand {
+    /**
+     * Creates sold carts in open or closed events, in order. Each cart succeeds or fails by itself.
+     *
+     * @param areTransferred their seats count against no ticket limit; needs cluster version 2
+     */
+    record ImportCarts(List<SoldCart> carts, boolean areTransferred) implements CatalogCommand {
         public ImportCarts {
             Checks.checkSize("carts", carts, MAX_IMPORT_CARTS);
             carts = List.copyOf(carts);
             int itemCount = carts.stream().mapToInt(cart -> cart.items().size()).sum();
             Checks.checkRange("carts' number of items", itemCount, 1, MAX_IMPORT_ITEMS);
+        }
+
+        public ImportCarts(List<SoldCart> carts) {
+            this(carts, false);
         }
 
         @Override

@@ -44,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 public final class CommandCodec {
     static final int CATALOG_FLAG = 0x80;
 
-    /** An optional last byte of an exchange. */
-    private static final int KEEPS_SEAT_COUNT = 1;
+    /** An optional last byte of an exchange or an import. Cluster version 1 has none. */
+    private static final int LAST_FLAG = 1;
 
     private static final CatalogOperation[] OPERATIONS = CatalogOperation.values();
 
@@ -85,7 +85,10 @@ public final class CommandCodec {
             case CartCommand cartCommand -> writeCartCommand(payload, cartCommand);
             case EventCommand eventCommand -> writeEventCommand(payload, eventCommand);
             case RetireLimitGroup retire -> payload.writeVarint(retire.limitGroup());
-            case ImportCarts importCarts -> writeList(payload, importCarts.carts(), CommandCodec::writeSoldCart);
+            case ImportCarts importCarts -> {
+                writeList(payload, importCarts.carts(), CommandCodec::writeSoldCart);
+                writeLastFlag(payload, importCarts.areTransferred());
+            }
         }
     }
 
@@ -110,9 +113,7 @@ public final class CommandCodec {
             case Exchange exchange -> {
                 writeChannel(payload, exchange.channel());
                 writeItems(payload, exchange.items());
-                if (exchange.keepsSeatCount()) {
-                    payload.writeByte(KEEPS_SEAT_COUNT);
-                }
+                writeLastFlag(payload, exchange.keepsSeatCount());
             }
             case Scan scan -> payload.writeVarint(scan.event());
             case Release _, Purchase _, Refund _, ReadCart _ -> {}
@@ -169,7 +170,7 @@ public final class CommandCodec {
     public static CatalogCommand readPayload(ByteReader payload) {
         CatalogOperation operation = readOperation(payload);
         CatalogCommand command = operation == CatalogOperation.IMPORT_CARTS
-                ? new ImportCarts(readList(payload, CommandCodec::readSoldCart))
+                ? new ImportCarts(readList(payload, CommandCodec::readSoldCart), readLastFlag("transferred", payload))
                 : readFields(operation, payload.readVarint(), payload);
         Fields.checkEnd(payload);
         return command;
@@ -222,17 +223,23 @@ public final class CommandCodec {
                         version,
                         readChannel(input),
                         readItems(input),
-                        readKeepsSeatCount(input));
+                        readLastFlag("keepsSeatCount", input));
             case SCAN -> new Scan(cartId, owner, events, version, input.readVarint());
             default -> throw new IllegalStateException("operation " + operation + " changes no cart");
         };
     }
 
-    private static boolean readKeepsSeatCount(ByteReader input) {
+    private static void writeLastFlag(ByteWriter payload, boolean isSet) {
+        if (isSet) {
+            payload.writeByte(LAST_FLAG);
+        }
+    }
+
+    private static boolean readLastFlag(String field, ByteReader input) {
         if (input.getRemaining() == 0) {
             return false;
         }
-        Checks.checkRange("keepsSeatCount", input.readByte(), KEEPS_SEAT_COUNT, KEEPS_SEAT_COUNT);
+        Checks.checkRange(field, input.readByte(), LAST_FLAG, LAST_FLAG);
         return true;
     }
 

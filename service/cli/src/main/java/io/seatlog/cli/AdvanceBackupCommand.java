@@ -1,5 +1,6 @@
 package io.seatlog.cli;
 
+import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.feed.FeedBackups;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -56,6 +57,9 @@ final class AdvanceBackupCommand implements Callable<Integer> {
         output.printf("Wrote %s: %s%n", outputFile, VerifyBackupCommand.formatText(advanced.file()));
         output.printf(
                 "A request ID from before %s gets its stored result, or else REQUEST_EXPIRED%n", advanced.requestEnd());
+        output.printf(
+                "It has catalog_seats = %d; repeat each 'seatlog capacity' since the backup after the restore%n",
+                BackupFile.getCatalogSeats(advanced.file().header()));
         return ExitCode.OK;
     }
 }

@@ -47,7 +47,7 @@ final class ImportCommand extends ClientCommand {
             description =
                     "A section per row, with the columns event, section, kind, capacity and optionally row_length,"
                             + " row_lengths, state, opens_at, limit_group and ticket_limit; or an item of a sold cart, with event,"
-                            + " section, cart, owner, first_seat and count.")
+                            + " section, cart, owner, first_seat, count and optionally transferred.")
     private List<Path> files;
 
     @Option(
@@ -88,7 +88,8 @@ final class ImportCommand extends ClientCommand {
             var _ = sampler.scheduleWithFixedDelay(sales::takeSample, 0, 1, TimeUnit.SECONDS);
             var importer = new Importer(
                     plan,
-                    client,
+                    client::submit,
+                    client::getEvent,
                     new RateRange((double) minRate, (double) maxRate),
                     sales,
                     connection.getTimeout(),

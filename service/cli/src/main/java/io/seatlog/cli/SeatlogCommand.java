@@ -75,7 +75,8 @@ public final class SeatlogCommand {
         }
         StandardOutput output = StandardOutput.installStream();
         CommandLine commandLine = createCommandLine(arguments);
-        int exitCode = commandLine.execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
+        int exitCode =
+                executeCommand(commandLine, arguments.length == 0 ? new String[] {"--help"} : arguments, isServer);
         commandLine.getOut().flush();
         Optional<String> outputFailure = output.findFailure();
         if (outputFailure.isPresent()) {
@@ -95,6 +96,20 @@ public final class SeatlogCommand {
             AsyncErrorStream.drainStream();
         }
         System.exit(exitCode);
+    }
+
+    private static int executeCommand(CommandLine commandLine, String[] arguments, boolean isServer) {
+        try {
+            return commandLine.execute(arguments);
+        } catch (OutOfMemoryError error) {
+            if (isServer) {
+                throw error;
+            }
+            System.err.printf(
+                    "seatlog: a heap of %d MiB is too small (%s); raise it, as with SEATLOG_JAVA_OPTS=-Xmx64g%n",
+                    Runtime.getRuntime().maxMemory() >> 20, error.getMessage());
+            return ExitCode.ERROR;
+        }
     }
 
     /** Returns a parser that suffices for {@code arguments}. */

@@ -4,8 +4,6 @@ import io.seatlog.server.backup.BackupFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -36,7 +34,7 @@ final class VerifyBackupCommand implements Callable<Integer> {
                 Files.size(backup.path()),
                 backup.header().getSeatCount(),
                 backup.header().getClusterId(),
-                getWatermark(backup),
+                backup.getCompleteTime(),
                 backup.getCursor());
     }
 
@@ -46,12 +44,8 @@ final class VerifyBackupCommand implements Callable<Integer> {
                 .put("bytes", Files.size(backup.path()))
                 .put("clusterId", backup.header().getClusterId())
                 .put("seatCount", backup.header().getSeatCount())
-                .put("watermarkMs", getWatermark(backup).toEpochMilli())
+                .put("watermarkMs", backup.getCompleteTime().toEpochMilli())
                 .put("cursor", backup.getCursor())
                 .put("checksum", backup.checksum());
-    }
-
-    private static Instant getWatermark(BackupFile backup) {
-        return Instant.EPOCH.plus(backup.header().getWatermarkMicros(), ChronoUnit.MICROS);
     }
 }

@@ -182,10 +182,12 @@ class CatalogClusterTest {
                 .isEqualTo(Instant.parse("2031-03-01T09:00:00Z").toEpochMilli());
         assertThat(readMetrics()).contains("seatlog_catalog_commands_total{operation=\"import_carts\",status=\"OK\"}");
 
-        requireSuccess(client.closeEvent(101, 0));
-        CliResult repetition = runImport(text);
-        assertThat(repetition.exitCode()).isZero();
+        CliResult repetition = runImport(text.replaceFirst("(.*,9001,.*\n)(.*,9001,.*\n)", "$2$1"));
+        assertThat(repetition.exitCode()).as(repetition.errors()).isZero();
         assertThat(repetition.output()).contains("0 created, 2 existing, 0 failed, 0 opened");
+
+        requireSuccess(client.closeEvent(101, 0));
+        assertThat(runImport(text).errors()).contains("event 101 remains CLOSED");
         assertThat(readEvent(101).getState()).isEqualTo(EventInfo.State.CLOSED);
     }
 
@@ -211,14 +213,14 @@ class CatalogClusterTest {
                 301,0,seated,10
                 302,0,seated,10
                 301,0,,,3001,42,0,2
-                301,0,,,3002,43,1,2
+                301,0,,,3002,43,2,2
+                303,0,,,3002,43,2,2
                 302,0,,,3003,43,1,2
                 """);
 
         assertThat(result.exitCode()).isEqualTo(ExitCode.EXECUTED_WITH_FAILURE);
         assertThat(result.errors())
-                .contains(
-                        "line 5: cart 3002 failed: SEAT_UNAVAILABLE", "line 3: event 302 failed", "301 is not opened");
+                .contains("line 5: cart 3002 failed: EVENT_NOT_FOUND", "line 3: event 302 failed", "301 is not opened");
         assertThat(readEvent(301).getState()).isEqualTo(EventInfo.State.CLOSED);
         assertThat(readEvent(302).getSections(0).getSold()).isZero();
     }

@@ -114,7 +114,7 @@ class CatalogExportTest {
 
                 1,0,SEATED,40,20,,OPEN,,30,6,,,,
                 1,1,GENERAL,50,,,OPEN,,30,6,,,,
-                2,0,SEATED,5,,2 3,CLOSED,2131-03-01T09:00:00Z,30,6,,,,
+                2,0,SEATED,5,,2 3,OPEN,2131-03-01T09:00:00Z,30,6,,,,
                 3,0,GENERAL,5,,,CLOSED,,,,,,,
                 4,0,SEATED,8,4,,CLOSED,,,,,,,
                 1,1,,,,,,,,,12,42,,3

@@ -95,6 +95,7 @@ class FeedHistoryTest {
         Path advanced = directory.resolve("advanced.backup");
         SeatResult purchase;
         long timeMillis;
+        long archiveEndMillis;
         try (var cluster = new InProcessCluster(directory, 10, 1, "sydney");
                 var catalog = new CatalogClient(cluster.createClientOptions().withRequestTimeout(TIMEOUT))) {
             cluster.client.hold(42, LONG_TTL, 1).join();
@@ -112,10 +113,10 @@ class FeedHistoryTest {
                             .errors())
                     .contains("lacks the changes after");
             long endMillis = separateCommands(cluster);
-            while (CliResult.runCommand("backup-feed", archive, "--config", directory, "--json")
+            while ((archiveEndMillis = CliResult.runCommand("backup-feed", archive, "--config", directory, "--json")
                             .parseJson()
                             .at("/ranges/0/throughMs")
-                            .asLong()
+                            .asLong())
                     < endMillis) {
                 Thread.sleep(200);
             }
@@ -126,6 +127,15 @@ class FeedHistoryTest {
                             "\"timeMs\":");
         }
 
+        // The end that backup-feed prints is valid.
+        requireSuccess(CliResult.runCommand(
+                "advance-backup",
+                backup,
+                directory.resolve("end.backup"),
+                "--feed",
+                archive,
+                "--time",
+                archiveEndMillis));
         assertThat(CliResult.runCommand("advance-backup", backup, advanced, "--feed", archive, "--time", 1000)
                         .errors())
                 .contains("has commands until");

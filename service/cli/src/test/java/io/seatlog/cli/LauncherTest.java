@@ -12,13 +12,16 @@ import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.backup.BackupChunk;
+import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
 import io.seatlog.cluster.PortLayout;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
 import io.seatlog.config.Setting;
+import io.seatlog.replica.Backup;
 import io.seatlog.server.SeatServer;
+import io.seatlog.server.backup.BackupFile;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -119,6 +122,25 @@ class LauncherTest {
     private static int terminateProcess(Process process) throws InterruptedException {
         process.toHandle().destroy();
         return process.waitFor();
+    }
+
+    @Test
+    void offlineToolGetsMostOfTheMemoryAndNamesItsLack() throws Exception {
+        BackupHeader header = BackupHeader.newBuilder()
+                .setSeatCount(100)
+                .setRetryWindowMs(60_000)
+                .build();
+        BackupFile.writeFile(
+                directory.resolve("large.backup"),
+                BackupFile.createChunks(header, new Backup(0, List.of(new byte[60 << 20]))));
+
+        assertThat(runScript(
+                                "SEATLOG_JAVA_OPTS='-XX:MaxRAM=1000m -XX:+PrintFlagsFinal' bin/seatlog export-backup --version 2>&1")
+                        .output())
+                .containsPattern(" MaxHeapSize += " + (800L << 20));
+        CliResult export = runScript("SEATLOG_JAVA_OPTS=-Xmx48m bin/seatlog export-backup large.backup");
+        assertThat(export.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(export.errors()).contains("MiB is too small", "SEATLOG_JAVA_OPTS=-Xmx");
     }
 
     @Test

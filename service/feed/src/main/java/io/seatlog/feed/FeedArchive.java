@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /** A directory of segments outside any replica, without retention. */
@@ -30,13 +31,25 @@ public final class FeedArchive {
      * @param repairedRanges what was damaged, and has been copied again
      */
     public record Update(
-            RangeSet<Long> coverage, RangeSet<Long> missingRanges, RangeSet<Long> repairedRanges, long byteCount) {}
+            RangeSet<Long> coverage,
+            RangeSet<Long> missingRanges,
+            RangeSet<Long> repairedRanges,
+            CompleteTimes completeTimes,
+            long byteCount) {}
 
     private FeedArchive() {}
 
-    /** Reads every page, and adds each range that one of {@code replicas} has on disk and {@code directory} lacks. */
+    /**
+     * Reads every page, and adds each range that one of {@code replicas} has on disk and {@code directory} lacks.
+     *
+     * @param fetchCompleteMicros returns the {@linkplain CompleteTimes complete time} of a rank, or 0
+     */
     public static Update updateArchive(
-            Path directory, UUID clusterId, Supplier<ChangeSchema> schemas, List<FeedPeer> replicas)
+            Path directory,
+            UUID clusterId,
+            Supplier<ChangeSchema> schemas,
+            List<FeedPeer> replicas,
+            LongUnaryOperator fetchCompleteMicros)
             throws IOException {
         Path lockFile = Files.createDirectories(directory).resolve(LOCK_FILE);
         if (!Files.exists(lockFile) && !FeedStore.listSegmentFiles(directory).isEmpty()) {
@@ -71,7 +84,16 @@ public final class FeedArchive {
             } while (filler.fillSlice(missingRanges, reports, Long.MAX_VALUE));
             ImmutableRangeSet<Long> coverage = segments.getCoverage();
             missingRanges.removeAll(coverage);
-            return new Update(coverage, missingRanges, coverage.intersection(damagedRanges), store.countBytes());
+            if (!coverage.isEmpty()) {
+                long endMicros = coverage.span().upperEndpoint();
+                content.saveCompleteTime(endMicros, fetchCompleteMicros.applyAsLong(endMicros));
+            }
+            return new Update(
+                    coverage,
+                    missingRanges,
+                    coverage.intersection(damagedRanges),
+                    content.getCompleteTimes(),
+                    store.countBytes());
         }
     }
 

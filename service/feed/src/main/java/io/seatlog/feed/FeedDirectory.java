@@ -26,7 +26,11 @@ public final class FeedDirectory {
     /** An archive's first and last rank, as one {@linkplain Frames frame}. It is written before the segments. */
     private static final String SPAN_FILE = "archive.span";
 
+    /** An archive's latest rank whose complete time a replica has stated, and that time, as one frame. */
+    private static final String COMPLETE_TIME_FILE = "archive.time";
+
     private final Path directory;
+    private final CompleteTimes completeTimes = new CompleteTimes();
     private final SegmentMap segments = new SegmentMap();
     private final RangeSet<Long> indexedRanges = TreeRangeSet.create();
     private ImmutableRangeSet<Long> span = ImmutableRangeSet.of();
@@ -56,6 +60,7 @@ public final class FeedDirectory {
             content.loadSegment(file, clusterId, schema);
         }
         content.loadSpan();
+        content.loadCompleteTime();
         return content;
     }
 
@@ -99,6 +104,44 @@ public final class FeedDirectory {
         }
     }
 
+    private void loadCompleteTime() throws IOException {
+        try {
+            ByteReader content =
+                    Frames.readFrame(ByteBuffer.wrap(Files.readAllBytes(directory.resolve(COMPLETE_TIME_FILE))));
+            completeTimes.addSample(content.readVarint(), content.readVarint());
+        } catch (NoSuchFileException | DamagedFeedException _) {
+            // The bound of a rank's lead applies.
+        }
+    }
+
+    void saveCompleteTime(long rankMicros, long completeMicros) throws IOException {
+        if (completeMicros > findCompleteMicros(rankMicros)) {
+            saveNumbers(COMPLETE_TIME_FILE, rankMicros, completeMicros);
+            completeTimes.addSample(rankMicros, completeMicros);
+        }
+    }
+
+    private void saveNumbers(String fileName, long first, long second) throws IOException {
+        var content = new ByteWriter(32);
+        content.writeVarint(first);
+        content.writeVarint(second);
+        FeedFiles.replaceFile(directory.resolve(fileName), Frames.createFrame(content));
+    }
+
+    CompleteTimes getCompleteTimes() {
+        return completeTimes;
+    }
+
+    /** See {@link CompleteTimes#findCompleteMicros}. */
+    public long findCompleteMicros(long rankMicros) {
+        return completeTimes.findCompleteMicros(rankMicros);
+    }
+
+    @Override
+    public String toString() {
+        return directory.toString();
+    }
+
     /** Reading a page verifies it. */
     public SegmentMap getSegments() {
         return segments;
@@ -127,8 +170,8 @@ public final class FeedDirectory {
         return readableEndMicros;
     }
 
-    private static Instant toInstant(long micros) {
-        return Instant.ofEpochMilli(micros / 1000);
+    private Instant toInstant(long rankMicros) {
+        return Instant.ofEpochMilli(CompleteTimes.toCompleteMillis(findCompleteMicros(rankMicros)));
     }
 
     /** Returns what the segments have, or by their indexes should have. */
@@ -147,10 +190,7 @@ public final class FeedDirectory {
             return;
         }
         Range<Long> range = span.union(ranges).span();
-        var content = new ByteWriter(32);
-        content.writeVarint(range.lowerEndpoint());
-        content.writeVarint(range.upperEndpoint());
-        FeedFiles.replaceFile(directory.resolve(SPAN_FILE), Frames.createFrame(content));
+        saveNumbers(SPAN_FILE, range.lowerEndpoint(), range.upperEndpoint());
         span = ImmutableRangeSet.of(range);
     }
 }

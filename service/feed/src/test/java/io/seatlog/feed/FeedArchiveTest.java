@@ -147,7 +147,7 @@ class FeedArchiveTest {
     }
 
     private FeedArchive.Update updateArchive() throws IOException {
-        return FeedArchive.updateArchive(archive, TestFeed.CLUSTER_ID, TestCommands::new, List.of(replica));
+        return FeedArchive.updateArchive(archive, TestFeed.CLUSTER_ID, TestCommands::new, List.of(replica), _ -> 0);
     }
 
     private static Path findLastSegment(Path feedDirectory) throws IOException {

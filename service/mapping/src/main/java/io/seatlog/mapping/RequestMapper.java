@@ -103,7 +103,9 @@ public final class RequestMapper {
             }
             case IMPORT_CARTS -> {
                 var fields = request.getImportCarts();
-                yield new ImportCarts(convertElements("carts", fields.getCartsList(), RequestMapper::toSoldCart));
+                yield new ImportCarts(
+                        convertElements("carts", fields.getCartsList(), RequestMapper::toSoldCart),
+                        fields.getTransferred());
             }
             case CREATE_EVENT -> {
                 var fields = request.getCreateEvent();
@@ -205,9 +207,11 @@ public final class RequestMapper {
                         .setCartId(fields.cartId())
                         .setOwner(fields.owner())
                         .addAllEvents(fields.events()));
-            case ImportCarts fields ->
-                request.setImportCarts(CatalogRequest.ImportCarts.newBuilder()
-                        .addAllCarts(convertElements("carts", fields.carts(), RequestMapper::toCartMessage)));
+            case ImportCarts fields -> {
+                var carts = CatalogRequest.ImportCarts.newBuilder()
+                        .addAllCarts(convertElements("carts", fields.carts(), RequestMapper::toCartMessage));
+                request.setImportCarts(fields.areTransferred() ? carts.setTransferred(true) : carts);
+            }
             case CreateEvent fields ->
                 request.setCreateEvent(CatalogRequest.CreateEvent.newBuilder()
                         .setEventId(fields.eventId())

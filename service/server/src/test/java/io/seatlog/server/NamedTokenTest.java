@@ -184,7 +184,7 @@ class NamedTokenTest {
     void grpcMethodsAdmitOnlyTheirScopes() {
         Map<MethodDescriptor<?, ?>, Set<Scope>> expectedScopes = Map.of(
                 SeatLogGrpc.getSubmitMethod(), Set.of(Scope.SELL, Scope.REFUND),
-                SeatLogGrpc.getSubmitStreamMethod(), Set.of(Scope.SELL, Scope.REFUND, Scope.READ),
+                SeatLogGrpc.getSubmitStreamMethod(), Set.of(Scope.SELL, Scope.REFUND, Scope.READ, Scope.FEED),
                 SeatLogGrpc.getGetSeatMethod(), Set.of(Scope.READ),
                 SeatLogGrpc.getGetSeatsMethod(), Set.of(Scope.READ),
                 SeatMapsGrpc.getGetSeatMapMethod(), Set.of(Scope.READ),

@@ -92,7 +92,13 @@ public final class CatalogLedger {
                     SoldCart cart = importCarts.carts().get(index);
                     if (((ImportResult) result).statuses().get(index) == CatalogStatus.OK) {
                         checkNewCartId(cart.cartId());
-                        addTickets(cart.cartId(), cart.owner(), cart.items(), SOLD, success.timeMs(), List.of());
+                        addTickets(
+                                cart.cartId(),
+                                cart.owner(),
+                                cart.items(),
+                                SOLD,
+                                success.timeMs(),
+                                importCarts.areTransferred() ? cart.items() : List.of());
                     }
                 }
             }
@@ -202,7 +208,7 @@ public final class CatalogLedger {
         return found;
     }
 
-    /** @param transferredItems what an exchange may have kept without a charge to {@code owner} */
+    /** @param transferredItems what an exchange may have kept, or an import added, without a charge to {@code owner} */
     private void addTickets(
             long cartId, long owner, List<Item> items, long deadlineMs, long timeMs, List<Item> transferredItems) {
         List<Ticket> chargedTickets = ticketsByChargedOwner.computeIfAbsent(owner, _ -> new ArrayList<>());

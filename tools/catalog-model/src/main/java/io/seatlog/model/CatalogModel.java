@@ -29,6 +29,7 @@ import io.seatlog.command.Epoch;
 import io.seatlog.model.ModelCart.Line;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -248,7 +249,7 @@ public final class CatalogModel {
         List<CatalogStatus> statuses = new ArrayList<>();
         for (SoldCart soldCart : command.carts()) {
             try {
-                importCart(soldCart);
+                importCart(soldCart, command.areTransferred());
                 statuses.add(CatalogStatus.OK);
             } catch (Rejection rejection) {
                 statuses.add(rejection.failure.status());
@@ -257,7 +258,21 @@ public final class CatalogModel {
         return new ImportResult(nowMs, statuses);
     }
 
-    private void importCart(SoldCart soldCart) {
+    private boolean hasItems(ModelCart cart, List<Item> items) {
+        List<Item> storedItems = cart.lines.stream()
+                .filter(line -> !line.event.isArchived())
+                .map(line -> line.item)
+                .toList();
+        return storedItems.size() == cart.lines.size()
+                && storedItems.size() == items.size()
+                && (events.isFirstVersion
+                        ? storedItems.equals(items)
+                        : items.stream()
+                                .allMatch(item -> Collections.frequency(items, item)
+                                        == Collections.frequency(storedItems, item)));
+    }
+
+    private void importCart(SoldCart soldCart, boolean isTransferred) {
         List<Long> eventIds = Item.listEvents(soldCart.items());
         nameEvents(eventIds, nowMs);
         eventIds.forEach(events::getEvent);
@@ -266,14 +281,13 @@ public final class CatalogModel {
             boolean isSame = found.size() == 1
                     && found.getFirst().state == CartState.SOLD
                     && found.getFirst().owner == soldCart.owner()
-                    && found.getFirst().lines.stream()
-                            .map(line -> line.event.isArchived() ? null : line.item)
-                            .toList()
-                            .equals(soldCart.items());
+                    && hasItems(found.getFirst(), soldCart.items());
             throw new Rejection(isSame ? CatalogStatus.ALREADY_PURCHASED : CatalogStatus.CART_EXISTS);
         }
         var cart = new ModelCart(soldCart.cartId(), soldCart.owner(), nowMs, nowMs);
-        cart.lines = allocator.replaceLines(cart, soldCart.items(), "", nowMs, true);
+        cart.lines = isTransferred
+                ? allocator.takeUnchargedLines(cart, soldCart.items(), nowMs)
+                : allocator.replaceLines(cart, soldCart.items(), "", nowMs, true);
         addCart(cart);
         sellCart(cart);
     }

@@ -35,6 +35,16 @@ final class ModelAllocator {
         }
     }
 
+    /** Allocates an imported cart that was transferred to its owner. */
+    List<Line> takeUnchargedLines(ModelCart cart, List<Item> items, long nowMs) {
+        for (int index = 0; index < items.size(); index++) {
+            checkItem(cart, items.get(index), index, nowMs, true);
+        }
+        List<Line> lines = takeSeats(items, Map.of(), "");
+        lines.forEach(line -> line.isCharged = false);
+        return lines;
+    }
+
     /** Returns the items that are part of the cart already, by index. */
     private static Map<Integer, Line> findKeptLines(ModelCart cart, List<Item> items) {
         Map<Integer, Line> keptLines = new HashMap<>();

@@ -84,7 +84,7 @@ public final class RandomCommands {
         return this;
     }
 
-    /** Also draws exchanges that keep some of a cart's items, and ones with {@link Exchange#keepsSeatCount}. */
+    /** Also draws exchanges that keep some of a cart's items, and the flags of cluster version 2. */
     public RandomCommands withPartialExchanges() {
         hasPartialExchanges = true;
         return this;
@@ -101,9 +101,11 @@ public final class RandomCommands {
         } else if (percent < 12) {
             command = drawEventChange(nowMs);
         } else if (percent < 15) {
-            command = new ImportCarts(random.ints(random.nextInt(1, 4))
-                    .mapToObj(_ -> new SoldCart(drawNewCartId(), drawOwner(), drawItems(0, 80)))
-                    .toList());
+            command = new ImportCarts(
+                    random.ints(random.nextInt(1, 4))
+                            .mapToObj(_ -> new SoldCart(drawNewCartId(), drawOwner(), drawItems(0, 80)))
+                            .toList(),
+                    hasPartialExchanges && lastCartId % 3 == 0);
         } else if (percent < 45 || carts.isEmpty()) {
             long notAfterMs = isDrawn(50)
                     ? 0

@@ -3,15 +3,21 @@ package io.seatlog.example.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.seatlog.client.ClientCredentials;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
 import io.seatlog.client.SeatClient;
 import io.seatlog.client.SeatResult;
+import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.PortLayout;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.SecurityConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.server.SeatServer;
+import io.seatlog.server.access.Scope;
+import io.seatlog.server.access.TokenFile;
+import io.seatlog.server.connection.SecurityFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -19,6 +25,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -34,24 +41,33 @@ class FeedCopierTest {
 
     @Test
     void twoCopiersWriteEachChangeOnceAcrossCrashesOfTheDatabase(
-            @TempDir Path directory, @TempDir Path databaseDirectory) throws Exception {
+            @TempDir Path directory, @TempDir Path configDirectory, @TempDir Path databaseDirectory) throws Exception {
         assumeTrue(Files.isDirectory(PostgresServer.INSTALLATIONS), "PostgreSQL is not installed");
+        var security = new SecurityConfig(configDirectory.resolve("security"));
         ClusterConfig config = ClusterConfig.create(PortLayout.assignFreePorts(List.of("sydney")))
-                .withSetting(Setting.SEAT_COUNT, 10);
+                .withSetting(Setting.SEAT_COUNT, 10)
+                .withSecurity(security);
+        SecurityFiles.generateFiles(config);
+        String token = new TokenFile(security).addToken("copier", Scope.parseScopes("feed"));
+        ClientCredentials credentials = FeedCopier.loadCredentials(Map.of(
+                "SEATLOG_TOKEN",
+                token,
+                "SEATLOG_CA_FILE",
+                security.getAuthorityFile().toString()));
         ReplicaConfig replica = config.replicas().getFirst();
         var options = new ClientOptions(List.of(new Endpoint(replica.host(), replica.grpcPort())))
                 .withRequestTimeout(Duration.ofSeconds(60))
                 .withMaxAttempts(100);
         SeatServer.initializeDataDirectory(config, "sydney", directory);
         try (var _ = SeatServer.start(config, "sydney", directory);
-                var client = new SeatClient(options);
+                var client = new SeatClient(options.withCredentials(ClusterCredentials.loadCredentials(config)));
                 var database = new PostgresServer(databaseDirectory);
                 var copiers = Executors.newCachedThreadPool()) {
             changeSeat(client);
             try {
                 for (int index = 0; index < 2; index++) {
                     var _ = copiers.submit(() -> {
-                        new FeedCopier(options, database.getUrl()).copyUntilInterrupted();
+                        new FeedCopier(options.withCredentials(credentials), database.getUrl()).copyUntilInterrupted();
                         return null;
                     });
                 }

@@ -46,6 +46,18 @@ final class Allocator {
             @Nullable Cart oldCart,
             long @Nullable [] keptItems,
             boolean isImport) {
+        Failure failure = checkEvents(named, request, oldCart, keptItems, isImport);
+        return failure != null ? failure : checkLimits(named, request, keptItems);
+    }
+
+    /** Like {@link #checkItems}, but only adds the demand to the ticket limits. */
+    @Nullable
+    Failure checkEvents(
+            NamedEvents named,
+            CartRequest request,
+            @Nullable Cart oldCart,
+            long @Nullable [] keptItems,
+            boolean isImport) {
         long nowMs = named.getTimeMs();
         for (int item = request.getItemStart(); item < request.getReferenceCount(); item++) {
             if (isKept(keptItems, item)) {
@@ -69,7 +81,11 @@ final class Allocator {
             }
             limits.addDemand(event, seatCount);
         }
-        int exceededGroup = limits.findExceededGroup(request.getOwner(), nowMs);
+        return null;
+    }
+
+    private @Nullable Failure checkLimits(NamedEvents named, CartRequest request, long @Nullable [] keptItems) {
+        int exceededGroup = limits.findExceededGroup(request.getOwner(), named.getTimeMs());
         for (int item = request.getItemStart(); exceededGroup != 0 && item < request.getReferenceCount(); item++) {
             if (!isKept(keptItems, item)
                     && named.getEvent(request.getEventId(item)).getGroupSlot() == exceededGroup) {

@@ -13,6 +13,7 @@ import io.seatlog.catalog.Item;
 import io.seatlog.catalog.ResultCodec;
 import io.seatlog.catalog.SoldCart;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Epoch;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -102,16 +103,19 @@ final class CartExecutor {
             return new Failure(CatalogStatus.NOT_AFTER_TOO_FAR);
         }
         cart.startHold(request.getCartId(), request.getOwner(), named.getTimeMs(), deadlineMs, notAfterMs);
-        return createCart(request, channel);
+        return createCart(request, channel, /* isTransferred= */ false);
     }
 
-    private @Nullable Failure createCart(CartRequest request, String channel) {
+    private @Nullable Failure createCart(CartRequest request, String channel, boolean isTransferred) {
         limits.clearDemand();
-        Failure failure = allocator.checkItems(named, request, null, null, cart.wasSold());
+        Failure failure = isTransferred
+                ? allocator.checkEvents(named, request, null, null, true)
+                : allocator.checkItems(named, request, null, null, cart.wasSold());
         failure = failure != null ? failure : allocator.allocateItems(named, request, channel, null, cart);
         if (failure == null) {
             limits.creditExpiredHolds(cart.owner, named.getTimeMs());
             for (int index = 0; cart.wasSold() && index < cart.itemCount; index++) {
+                cart.items[index] &= isTransferred ? ~PackedItem.CHARGED : -1L;
                 limits.chargeSale(cart.owner, cart.items[index], 1);
             }
             writer.saveCart(cart);
@@ -135,13 +139,13 @@ final class CartExecutor {
         long nowMs = named.getTimeMs();
         List<CatalogStatus> statuses = new ArrayList<>(command.carts().size());
         for (SoldCart soldCart : command.carts()) {
-            statuses.add(importCart(soldCart, request.moveTo(words, offset), nowMs));
+            statuses.add(importCart(soldCart, request.moveTo(words, offset), command.areTransferred(), nowMs));
             offset = request.getEndOffset();
         }
         return new ImportResult(nowMs, statuses);
     }
 
-    private CatalogStatus importCart(SoldCart soldCart, CartRequest request, long nowMs) {
+    private CatalogStatus importCart(SoldCart soldCart, CartRequest request, boolean isTransferred, long nowMs) {
         named.startCommand(nowMs);
         named.addEvents(request);
         if (named.getFirstUnknownId() != 0) {
@@ -154,7 +158,7 @@ final class CartExecutor {
                     : CatalogStatus.CART_EXISTS;
         }
         cart.startCart(soldCart.cartId(), soldCart.owner(), nowMs, CartState.SOLD);
-        Failure failure = createCart(request, "");
+        Failure failure = createCart(request, "", isTransferred);
         return failure == null ? CatalogStatus.OK : failure.status();
     }
 
@@ -162,12 +166,16 @@ final class CartExecutor {
         boolean isSame = cart.state == CartState.SOLD
                 && cart.owner == soldCart.owner()
                 && cart.itemCount == soldCart.items().size();
+        List<Item> unmatchedItems = new ArrayList<>(soldCart.items());
         for (int index = 0; isSame && index < cart.itemCount; index++) {
             Event event = tables.events.getItemEvent(cart.items[index]);
+            // Cluster version 1 also compares the order.
+            List<Item> candidates = tables.clusterVersion >= Epoch.SECOND_CLUSTER_VERSION
+                    ? unmatchedItems
+                    : unmatchedItems.subList(0, 1);
             isSame = named.containsEvent(event)
                     && !event.isArchived()
-                    && event.unpackItem(cart.items[index])
-                            .equals(soldCart.items().get(index));
+                    && candidates.remove(event.unpackItem(cart.items[index]));
         }
         return isSame;
     }

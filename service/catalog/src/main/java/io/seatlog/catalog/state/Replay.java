@@ -35,7 +35,7 @@ final class Replay {
         for (int position = 0; position < changes.size(); position++) {
             Success result = results.get(position);
             if (changes.get(position) instanceof ImportCarts command && result instanceof ImportResult imported) {
-                addImport(imported.selectImportedCarts(command), result.timeMs());
+                addImport(imported.selectImportedCarts(command), command.areTransferred(), result.timeMs());
             } else {
                 addChange(changes.get(position), result);
             }
@@ -44,10 +44,10 @@ final class Replay {
     }
 
     /** The failed carts are left out like failed commands, since the reasons depend on the cluster version. */
-    private void addImport(List<SoldCart> carts, long timeMs) {
+    private void addImport(List<SoldCart> carts, boolean areTransferred, long timeMs) {
         if (!carts.isEmpty()) {
             addChange(
-                    new ImportCarts(carts),
+                    new ImportCarts(carts, areTransferred),
                     new ImportResult(timeMs, Collections.nCopies(carts.size(), CatalogStatus.OK)));
         }
     }

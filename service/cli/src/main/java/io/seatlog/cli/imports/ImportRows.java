@@ -42,12 +42,19 @@ final class ImportRows implements Closeable {
         CART,
         OWNER,
         FIRST_SEAT,
-        COUNT
+        COUNT,
+        TRANSFERRED
+    }
+
+    private enum Flag {
+        TRUE,
+        FALSE
     }
 
     private static final List<Column> COLUMNS = List.of(Column.values());
     private static final List<Column> SECTION_COLUMNS = COLUMNS.subList(Column.KIND.ordinal(), Column.CART.ordinal());
-    private static final List<Column> CART_COLUMNS = COLUMNS.subList(Column.CART.ordinal(), COLUMNS.size());
+    private static final List<Column> CART_COLUMNS =
+            COLUMNS.subList(Column.CART.ordinal(), Column.TRANSFERRED.ordinal());
     private static final List<String> COLUMN_NAMES = Arrays.stream(Column.values())
             .map(column -> column.name().toLowerCase(Locale.ROOT))
             .toList();
@@ -97,6 +104,10 @@ final class ImportRows implements Closeable {
 
     long getOwner() {
         return getId(Column.OWNER);
+    }
+
+    boolean isTransferred() {
+        return !isEmpty(Column.TRANSFERRED) && reader.getEnum(Column.TRANSFERRED.ordinal(), Flag.values()) == Flag.TRUE;
     }
 
     Item getItem() {

@@ -11,8 +11,11 @@ import java.util.function.Consumer;
 
 /** Streams the import files once, and joins adjacent rows of one cart. */
 final class ImportScanner {
-    /** @param lineNumber of the cart's first row */
-    record CartRecord(SoldCart cart, Path file, long lineNumber) {
+    /**
+     * @param isTransferred whether any of its rows says so
+     * @param lineNumber of the cart's first row
+     */
+    record CartRecord(SoldCart cart, boolean isTransferred, Path file, long lineNumber) {
         String describeLocation() {
             return file + " line " + lineNumber + ": cart " + cart.cartId();
         }
@@ -23,6 +26,7 @@ final class ImportScanner {
     private final List<Item> items = new ArrayList<>();
     private long cartId;
     private long owner;
+    private boolean isTransferred;
     private long lineNumber;
 
     private ImportScanner(ImportRows rows, Consumer<CartRecord> onCart) {
@@ -59,12 +63,14 @@ final class ImportScanner {
             finishCart();
             cartId = rowCartId;
             owner = rowOwner;
+            isTransferred = false;
             lineNumber = rows.getLineNumber();
         } else if (rowOwner != owner) {
             throw rows.createError("owner is " + rowOwner + ", expected " + owner + " as for cart " + cartId
                     + " in line " + lineNumber);
         }
         items.add(rows.getItem());
+        isTransferred |= rows.isTransferred();
         if (items.size() > CatalogLimits.MAX_CART_SEATS) {
             // Fails, without collecting the rest of an oversized cart.
             finishCart();
@@ -84,6 +90,6 @@ final class ImportScanner {
                     exception);
         }
         items.clear();
-        onCart.accept(new CartRecord(cart, rows.file, lineNumber));
+        onCart.accept(new CartRecord(cart, isTransferred, rows.file, lineNumber));
     }
 }

@@ -1,6 +1,7 @@
 package io.seatlog.cli.imports;
 
 import com.google.common.collect.Lists;
+import io.seatlog.api.CatalogRequest;
 import io.seatlog.api.CatalogResponse;
 import io.seatlog.api.EventInfo;
 import io.seatlog.api.SectionInfo;
@@ -11,16 +12,19 @@ import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.Section;
 import io.seatlog.cli.imports.ImportScanner.CartRecord;
-import io.seatlog.client.CatalogClient;
+import io.seatlog.client.CatalogOutcome;
 import io.seatlog.mapping.ValueMapper;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 
@@ -38,6 +42,12 @@ public final class Importer {
         long getTotal() {
             return created + existing + failed;
         }
+    }
+
+    /** The carts of one command, which are all transferred or all not. */
+    private static final class Batch {
+        final List<CartRecord> records = new ArrayList<>();
+        int itemCount;
     }
 
     private record EventVersion(EventDraft draft, long minVersion) {}
@@ -64,8 +74,8 @@ public final class Importer {
     /** The last known state of each event that has not failed, without its sections. */
     private final Long2ObjectHashMap<EventInfo> statesByEvent = new Long2ObjectHashMap<>();
 
-    private List<CartRecord> batch = new ArrayList<>();
-    private int batchItemCount;
+    private final Batch boughtBatch = new Batch();
+    private final Batch transferredBatch = new Batch();
     private long openedCount;
     private long progressNanos = System.nanoTime();
     private long progressCartCount;
@@ -73,22 +83,24 @@ public final class Importer {
     /** @param printNotice receives the progress and each failure */
     public Importer(
             ImportPlan plan,
-            CatalogClient client,
+            Function<CatalogRequest, CompletableFuture<CatalogOutcome>> submit,
+            LongFunction<CompletableFuture<EventInfo>> getEvent,
             RateRange rates,
             SalesDetector sales,
             Duration stallTimeout,
             Consumer<String> printNotice) {
         this.plan = plan;
-        eventReader = new EventReader(client::getEvent, stallTimeout);
+        eventReader = new EventReader(getEvent, stallTimeout);
         this.printNotice = printNotice;
-        sender = new PacedSender(client::submit, rates, sales, stallTimeout, this::printProgressIfDue);
+        sender = new PacedSender(submit, rates, sales, stallTimeout, this::printProgressIfDue);
     }
 
     /** @throws ImportStalledException if the cluster stops executing */
     public void runImport() throws IOException {
         createEvents();
         ImportScanner.scanCarts(plan.files, this::addCart);
-        sendBatch();
+        sendBatch(boughtBatch);
+        sendBatch(transferredBatch);
         sender.awaitAllCommands();
         openEvents();
     }
@@ -172,21 +184,24 @@ public final class Importer {
             recordFailure(record);
             return;
         }
-        if (batch.size() == CatalogLimits.MAX_IMPORT_CARTS
-                || batchItemCount + items.size() > CatalogLimits.MAX_IMPORT_ITEMS) {
-            sendBatch();
+        Batch batch = record.isTransferred() ? transferredBatch : boughtBatch;
+        if (batch.records.size() == CatalogLimits.MAX_IMPORT_CARTS
+                || batch.itemCount + items.size() > CatalogLimits.MAX_IMPORT_ITEMS) {
+            sendBatch(batch);
         }
-        batch.add(record);
-        batchItemCount += items.size();
+        batch.records.add(record);
+        batch.itemCount += items.size();
     }
 
-    private void sendBatch() {
-        List<CartRecord> records = batch;
+    private void sendBatch(Batch batch) {
+        List<CartRecord> records = List.copyOf(batch.records);
         if (!records.isEmpty()) {
-            batch = new ArrayList<>(CatalogLimits.MAX_IMPORT_CARTS);
-            batchItemCount = 0;
+            batch.records.clear();
+            batch.itemCount = 0;
             sender.sendCommand(
-                    new CatalogCommand.ImportCarts(Lists.transform(records, CartRecord::cart)),
+                    new CatalogCommand.ImportCarts(
+                            Lists.transform(records, CartRecord::cart),
+                            records.getFirst().isTransferred()),
                     records.size(),
                     response -> countCarts(records, response));
         }

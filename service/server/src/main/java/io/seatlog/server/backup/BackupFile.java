@@ -19,6 +19,7 @@ import io.seatlog.command.Epoch;
 import io.seatlog.command.StateMachine;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
+import io.seatlog.feed.CompleteTimes;
 import io.seatlog.replica.Backup;
 import io.seatlog.server.Release;
 import io.seatlog.server.feed.CursorCodec;
@@ -33,6 +34,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
@@ -130,6 +132,11 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
     /** Returns the cursor of the source cluster's change feed after which follows every command that this file lacks. */
     public String getCursor() {
         return new CursorCodec(UUID.fromString(header.getClusterId())).formatCursor(header.getWatermarkMicros());
+    }
+
+    /** Returns the last millisecond of which this file has every command. */
+    public Instant getCompleteTime() {
+        return Instant.ofEpochMilli(CompleteTimes.toCompleteMillis(header.getWatermarkMicros()));
     }
 
     public static long getCatalogSeats(BackupHeader header) {

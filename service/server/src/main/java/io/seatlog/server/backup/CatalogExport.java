@@ -99,7 +99,12 @@ final class CatalogExport {
             writeRow();
         }
         for (int index = 0; index < event.sections().size(); index++) {
-            putEvent(event, mustStayClosed ? EventState.CLOSED : event.state(), mustStayClosed ? 0 : event.opensAtMs());
+            putEvent(
+                    event,
+                    mustStayClosed
+                            ? EventState.CLOSED
+                            : isForImport && event.opensAtMs() != 0 ? EventState.OPEN : event.state(),
+                    mustStayClosed ? 0 : event.opensAtMs());
             putSection(index, event.sections().get(index));
             writeRow();
         }

@@ -7,6 +7,8 @@ import io.seatlog.api.CatalogRequest;
 import io.seatlog.api.CatalogResponse;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.Exchange;
+import io.seatlog.catalog.CatalogCommand.ImportCarts;
+import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.Epoch;
@@ -27,6 +29,16 @@ final class CatalogCommands {
     private CatalogCommands() {}
 
     static CatalogCommand validateRequest(CatalogRequest request) throws InvalidInputException {
+        // The commands themselves allow it, since old logs may have such a time.
+        long opensAtMs = request.hasCreateEvent()
+                ? request.getCreateEvent().getOpensAtMs()
+                : request.getOpenEvent().getOpensAtMs();
+        if (opensAtMs > 0 && opensAtMs < CatalogLimits.MIN_OPENING_TIME_MS) {
+            throw new InvalidInputException(
+                    "opens_at_ms",
+                    opensAtMs,
+                    "Unix milliseconds from " + CatalogLimits.MIN_OPENING_TIME_MS + ", not seconds");
+        }
         try {
             return RequestMapper.toCommand(request);
         } catch (IllegalArgumentException exception) {
@@ -59,6 +71,12 @@ final class CatalogCommands {
     static CatalogCommand applyScopes(CatalogCommand command, Caller caller, CommandLog log) {
         if (command instanceof Exchange exchange && (exchange.keepsSeatCount() || !caller.hasScope(Scope.REFUND))) {
             return exchange.withKeepsSeatCount(log.getClusterVersion() >= Epoch.SECOND_CLUSTER_VERSION);
+        }
+        if (command instanceof ImportCarts imported
+                && imported.areTransferred()
+                && log.getClusterVersion() < Epoch.SECOND_CLUSTER_VERSION) {
+            // As on a replica of release 0.5.0, which does not know the field.
+            return new ImportCarts(imported.carts());
         }
         return command;
     }

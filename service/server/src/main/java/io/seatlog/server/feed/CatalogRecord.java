@@ -26,7 +26,7 @@ public record CatalogRecord(CatalogCommand command, CatalogResult result) {
                         .toList();
             case CatalogCommand.CartCommand cartCommand -> cartCommand.events();
             case CatalogCommand.EventCommand eventCommand -> List.of(eventCommand.eventId());
-            case CatalogCommand.ImportCarts(List<SoldCart> carts) ->
+            case CatalogCommand.ImportCarts(List<SoldCart> carts, boolean _) ->
                 Item.listEvents(
                         carts.stream().flatMap(cart -> cart.items().stream()).toList());
             case CatalogCommand.RetireLimitGroup _ -> List.of();

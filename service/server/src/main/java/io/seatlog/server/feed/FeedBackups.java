@@ -3,18 +3,25 @@ package io.seatlog.server.feed;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.RangeSet;
+import io.grpc.ManagedChannel;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.seatlog.api.FeedBlock;
+import io.seatlog.api.FeedReplicationGrpc;
+import io.seatlog.api.ReadFeedBlocksRequest;
 import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.catalog.state.Inventory;
+import io.seatlog.command.Epoch;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.feed.ChangeBlock;
+import io.seatlog.feed.CompleteTimes;
 import io.seatlog.feed.FeedArchive;
 import io.seatlog.feed.FeedDirectory;
-import io.seatlog.feed.SegmentMap;
 import io.seatlog.replica.Backup;
 import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.backup.BackupParts;
@@ -34,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Archives the change feed, and uses such an archive to move a backup to a later time. */
 public final class FeedBackups {
-    /** The changes with ranks in {@code (after, through]}. */
+    /** The changes in {@code (after, through]}. An archive's span is {@linkplain CompleteTimes complete} through that time. */
     public record Span(Instant after, Instant through) {}
 
     /**
@@ -75,10 +82,22 @@ public final class FeedBackups {
                 .map(replica -> new GrpcFeedPeer(options, replica, eventLoops))
                 .toList();
         try {
-            FeedArchive.Update update =
-                    FeedArchive.updateArchive(directory, clusterId, InventorySchema::new, List.copyOf(peers));
+            FeedArchive.Update update = FeedArchive.updateArchive(
+                    directory,
+                    clusterId,
+                    InventorySchema::new,
+                    List.copyOf(peers),
+                    rankMicros -> replicas.stream()
+                            .filter(replica -> !failures.containsKey(replica.name()))
+                            .mapToLong(replica -> fetchCompleteMicros(options, replica, rankMicros))
+                            .max()
+                            .orElse(0));
             return new ArchiveSummary(
-                    listSpans(update.coverage()),
+                    update.coverage().asRanges().stream()
+                            .map(range -> new Span(
+                                    toInstant(range.lowerEndpoint()),
+                                    toCompleteTime(update.completeTimes().findCompleteMicros(range.upperEndpoint()))))
+                            .toList(),
                     listSpans(update.missingRanges()),
                     listSpans(update.repairedRanges()),
                     update.byteCount(),
@@ -89,6 +108,35 @@ public final class FeedBackups {
         }
     }
 
+    /** Returns 0 if the replica does not state it. */
+    private static long fetchCompleteMicros(GrpcFeedPeer.Options options, ReplicaConfig replica, long rankMicros) {
+        var request = ReadFeedBlocksRequest.newBuilder()
+                .setClusterId(options.clusterId().toString())
+                .setAfterMicros(rankMicros - 1)
+                .setThroughMicros(rankMicros)
+                .build();
+        try {
+            ManagedChannel channel = options.channelBuilders()
+                    .createChannelBuilder(replica.host(), replica.grpcPort())
+                    .proxyDetector(_ -> null)
+                    .maxInboundMessageSize(Integer.MAX_VALUE)
+                    .build();
+            try {
+                return Iterators.getLast(
+                                FeedReplicationGrpc.newBlockingStub(channel)
+                                        .withDeadlineAfter(options.reportTimeout())
+                                        .readFeedBlocks(request),
+                                FeedBlock.getDefaultInstance())
+                        .getCompleteMicros();
+            } finally {
+                channel.shutdownNow();
+            }
+        } catch (IOException | StatusRuntimeException _) {
+            // The archive's complete time is then earlier.
+            return 0;
+        }
+    }
+
     private static List<Span> listSpans(RangeSet<Long> ranges) {
         return ranges.asRanges().stream()
                 .map(range -> new Span(toInstant(range.lowerEndpoint()), toInstant(range.upperEndpoint())))
@@ -96,9 +144,10 @@ public final class FeedBackups {
     }
 
     /**
-     * Writes a backup with exactly the changes through the millisecond {@code time}.
+     * Writes a backup with the changes whose timestamps are in or before the millisecond {@code time}, and with those that
+     * precede them on their keys.
      *
-     * @param time null for the end of the segments
+     * @param time null for all changes of the segments
      */
     public static AdvancedBackup advanceBackup(Path source, Path feedDirectory, @Nullable Instant time, Path target)
             throws IOException {
@@ -108,42 +157,65 @@ public final class FeedBackups {
         checkArgument(header.getHorizonMicros() != 0, "%s is not from a running cluster of 0.5.0 or later", source);
         FeedDirectory feed = FeedDirectory.loadDirectory(
                 feedDirectory, UUID.fromString(header.getClusterId()), new InventorySchema());
-        SegmentMap segments = feed.getSegments();
-        checkArgument(!segments.getCoverage().isEmpty(), "%s has no valid segments", feedDirectory);
-        long throughMicros = time == null ? feed.requireEndMicros() : time.toEpochMilli() * 1000 + 999;
+        checkArgument(!feed.getSegments().getCoverage().isEmpty(), "%s has no valid segments", feedDirectory);
+        long throughMicros = time == null ? feed.requireEndMicros() : CompleteTimes.toEndMicros(time.toEpochMilli());
         checkArgument(
                 throughMicros >= header.getHorizonMicros(),
                 "the time is %s, but %s has commands until %s",
-                toInstant(throughMicros),
+                toCompleteTime(throughMicros),
                 source,
                 toInstant(header.getHorizonMicros()));
         var inventory = new Inventory(header.getSeatCount(), BackupFile.getCatalogSeats(header));
         var replayer = new StateReplayer(inventory, header, parts);
-        // The feed does not record the epochs in which the capacity has grown, and the members have checked each
-        // change.
-        inventory.getCatalog().setCapacity(Long.MAX_VALUE / 2);
         while (replayer.getCursorMicros() < throughMicros) {
-            ChangeBlock block = segments.readBlock(replayer.getCursorMicros());
-            if (block == null) {
-                throw new IllegalArgumentException(feedDirectory + " lacks the changes after "
-                        + toInstant(replayer.getCursorMicros()) + ", but the time is " + toInstant(throughMicros)
-                        + "; run backup-feed again, use another replica's directory, or pass an earlier --time");
-            }
-            replayer.applyBlock(block.selectRange(0, throughMicros));
+            replayer.applyBlock(
+                    readBlock(feed, replayer.getCursorMicros(), throughMicros).selectRange(0, throughMicros));
         }
+        long watermarkMicros = time == null
+                ? Math.max(header.getWatermarkMicros(), feed.findCompleteMicros(throughMicros))
+                : throughMicros;
+        long horizonMicros =
+                time == null ? throughMicros : replayer.applyEarlyChanges(readEarlyChanges(feed, throughMicros));
         Instant requestEnd = Instant.ofEpochMilli(replayer.expireUnknownRequestIds());
         BackupFile file = BackupFile.writeFile(
                 target,
                 BackupFile.createChunks(
                         header.toBuilder()
-                                .setHorizonMicros(throughMicros)
+                                .setHorizonMicros(horizonMicros)
+                                // The feed does not record when the version was raised. Both have the same parts.
+                                .setClusterVersion(Math.max(header.getClusterVersion(), Epoch.SECOND_CLUSTER_VERSION))
                                 .setSeatCount(inventory.getSeats().getSeatCount())
                                 .setCatalogSeats(Math.max(
                                         BackupFile.getCatalogSeats(header),
                                         inventory.getCatalog().getTotals().reservedSeats()))
                                 .build(),
-                        new Backup(throughMicros, replayer.captureSnapshot())));
+                        new Backup(watermarkMicros, replayer.captureSnapshot())));
         return new AdvancedBackup(file, requestEnd);
+    }
+
+    private static EarlyChanges readEarlyChanges(FeedDirectory feed, long timeMicros) {
+        var changes = new EarlyChanges(timeMicros);
+        for (long cursorMicros = timeMicros; feed.findCompleteMicros(cursorMicros) < timeMicros; ) {
+            ChangeBlock block = readBlock(feed, cursorMicros, timeMicros);
+            changes.addBlock(block);
+            cursorMicros = block.throughMicros();
+        }
+        return changes;
+    }
+
+    private static ChangeBlock readBlock(FeedDirectory feed, long cursorMicros, long timeMicros) {
+        ChangeBlock block = feed.getSegments().readBlock(cursorMicros);
+        if (block == null) {
+            throw new IllegalArgumentException(feed + " lacks the changes after "
+                    + toCompleteTime(feed.findCompleteMicros(cursorMicros)) + ", but the time is "
+                    + toCompleteTime(timeMicros)
+                    + "; run backup-feed again, use another replica's directory, or pass an earlier --time");
+        }
+        return block;
+    }
+
+    private static Instant toCompleteTime(long completeMicros) {
+        return Instant.ofEpochMilli(CompleteTimes.toCompleteMillis(completeMicros));
     }
 
     private static Instant toInstant(long micros) {

@@ -26,7 +26,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,6 +133,15 @@ public final class StateReplayer {
         inventory.onWatermarkAdvanced(Math.max(0, cursorMicros - CLEANUP_DELAY_MICROS));
     }
 
+    /** Applies changes above the cursor, which stays. Returns the highest rank that the state reflects. */
+    long applyEarlyChanges(EarlyChanges changes) {
+        CommandApplier deduplicator = applier;
+        checkState(deduplicator != null, "the request IDs were dropped");
+        long maxRankMicros = changes.visitChanges(change -> addToBatch(deduplicator, change));
+        applyBatch(deduplicator);
+        return maxRankMicros;
+    }
+
     private void replayBlock(PreparedBlock prepared) {
         prepared.replayCatalog.run();
         inventory.getCatalog().discardChanges();
@@ -165,15 +173,8 @@ public final class StateReplayer {
         change.readPayload().copyRemainingTo(payload);
         long requestIdHigh = change.getRequestIdHigh();
         long requestIdLow = change.getRequestIdLow();
-        if (CommandCodec.isCatalogCommand(change)) {
-            catalogKeys.load(CommandCodec.readPayload(change.readPayload()));
-            batch.addCommand(requestIdHigh, requestIdLow, catalogKeys.getArray(), catalogKeys.getCount(), payload);
-        } else {
-            long[] seats = IntStream.range(0, change.getKeyCount())
-                    .mapToLong(change::getKey)
-                    .toArray();
-            batch.addCommand(requestIdHigh, requestIdLow, seats, seats.length, payload);
-        }
+        long[] keys = EarlyChanges.listKeys(change, catalogKeys);
+        batch.addCommand(requestIdHigh, requestIdLow, keys, keys.length, payload);
         ByteReader result = change.readResult();
         recordedResults.add(new RecordedResult(requestIdHigh, requestIdLow, result.readBytes(result.getRemaining())));
     }

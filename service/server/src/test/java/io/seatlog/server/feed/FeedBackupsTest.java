@@ -2,6 +2,7 @@ package io.seatlog.server.feed;
 
 import static io.seatlog.server.feed.FeedFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.applier.CommandApplier;
@@ -19,6 +20,9 @@ import io.seatlog.seats.SeatOperation;
 import io.seatlog.seats.SeatState;
 import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.backup.BackupParts;
+import io.seatlog.server.backup.StateExport;
+import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -75,7 +79,7 @@ class FeedBackupsTest {
                     .build();
             replica.executeBatch(2 * SECOND, failedRefund, null);
             replica.executeBatch(4 * SECOND, purchase, null);
-            replica.moveToDisk(4 * SECOND);
+            replica.moveToDisk(14 * SECOND);
         }
         // The first step must not expire the purchase for the second.
         Path feed = directory.resolve("feed");
@@ -89,20 +93,75 @@ class FeedBackupsTest {
         // The rule also outlasts a restart.
         restored.restoreSnapshot(List.copyOf(restored.captureSnapshot()));
 
-        assertThat(restored.applyBatch(failedRefund, 5 * SECOND, null).getOutcome(0))
+        assertThat(restored.applyBatch(failedRefund, 15 * SECOND, null).getOutcome(0))
                 .isEqualTo(Outcome.REQUEST_EXPIRED);
-        assertThat(restored.applyBatch(purchase, 5 * SECOND, null).getOutcome(0))
+        assertThat(restored.applyBatch(purchase, 15 * SECOND, null).getOutcome(0))
                 .isEqualTo(Outcome.DUPLICATE);
         assertThat(inventory.getSeats().getStoredSeat(1).state()).isEqualTo(SeatState.SOLD);
         long endMillis = advanced.requestEnd().toEpochMilli();
-        assertThat(endMillis).isBetween(14_000L, 14_500L);
-        assertThat(restored.applyBatch(createRead(endMillis - 1), 15 * SECOND, null)
+        assertThat(endMillis).isBetween(24_000L, 24_500L);
+        assertThat(restored.applyBatch(createRead(endMillis - 1), 25 * SECOND, null)
                         .getOutcome(0))
                 .isEqualTo(Outcome.REQUEST_EXPIRED);
-        assertThat(restored.applyBatch(createRead(endMillis), 15 * SECOND, null).getOutcome(0))
+        assertThat(restored.applyBatch(createRead(endMillis), 25 * SECOND, null).getOutcome(0))
                 .isEqualTo(Outcome.EXECUTED);
         assertThat(restored.resetWatermark(Long.MAX_VALUE, Long.MAX_VALUE))
                 .containsExactly(new RequestTimeRange(0, endMillis));
+    }
+
+    @Test
+    void timeSelectsChangesByTimestampTogetherWithTheirPredecessors(@TempDir Path directory) throws Exception {
+        Path source = directory.resolve("source.backup");
+        Path feed = directory.resolve("feed");
+        Instant time = Instant.ofEpochSecond(3);
+        try (var replica = new FeedFixture(directory, 0)) {
+            replica.executeCommand(SECOND, SeatOperation.HOLD, 42, 1, 2, 3, 4);
+            BackupHeader header = BackupHeader.newBuilder()
+                    .setSeatCount(1_000_000)
+                    .setRetryWindowMs(3_600_000)
+                    .setClusterId(new UUID(1, 2).toString())
+                    .setHorizonMicros(SECOND)
+                    .build();
+            BackupFile.writeFile(
+                    source, BackupFile.createChunks(header, new Backup(SECOND, replica.applier.captureSnapshot())));
+            long laterMicros = 3 * SECOND + 50_000;
+            // A failed command raises the rank of the purchase of seat 1.
+            assertThat(replica.executeCommand(laterMicros, SeatOperation.HOLD, 43, 1))
+                    .isFalse();
+            replica.executeCommand(3 * SECOND, SeatOperation.PURCHASE, 42, 1);
+            // The hold of seat 2 needs its later release.
+            replica.executeCommand(laterMicros + 1, SeatOperation.RELEASE, 42, 2);
+            replica.executeCommand(3 * SECOND + 1, SeatOperation.HOLD, 43, 2);
+            replica.executeCommand(laterMicros + 2, SeatOperation.PURCHASE, 43, 2);
+            replica.executeCommand(3 * SECOND + 1_000, SeatOperation.PURCHASE, 42, 3);
+            replica.moveToDisk(14 * SECOND);
+        }
+
+        BackupFile advanced = FeedBackups.advanceBackup(source, feed, time, directory.resolve("cut.backup"))
+                .file();
+        BackupFile whole = FeedBackups.advanceBackup(advanced.path(), feed, null, directory.resolve("whole.backup"))
+                .file();
+
+        assertThat(advanced.getCompleteTime()).isEqualTo(time);
+        assertThat(BackupFile.getClusterVersion(advanced.header())).isEqualTo(2);
+        assertThat(exportSeats(advanced)).containsExactly("1,SOLD,42", "2,HELD,43", "3,HELD,42", "4,HELD,42");
+        assertThat(exportSeats(whole)).containsExactly("1,SOLD,42", "2,SOLD,43", "3,SOLD,42", "4,HELD,42");
+        Instant endTime = whole.getCompleteTime();
+        FeedBackups.advanceBackup(source, feed, endTime, directory.resolve("end.backup"));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> FeedBackups.advanceBackup(
+                        source, feed, endTime.plusMillis(1), directory.resolve("late.backup")))
+                .withMessageContaining("lacks the changes after " + endTime);
+    }
+
+    private static List<String> exportSeats(BackupFile backup) throws IOException {
+        var csv = new StringWriter();
+        new StateExport(StateExport.Content.SEATS, csv, _ -> {}).writeBackupCsv(backup.path());
+        return csv.toString()
+                .lines()
+                .skip(1)
+                .map(row -> row.substring(0, row.lastIndexOf(',')))
+                .toList();
     }
 
     private static Batch createRead(long requestMillis) {
