@@ -11,6 +11,9 @@ import java.util.List;
  * @param pendingBytes what the held carts can still allocate, above all through their purchases
  */
 public record CatalogSize(long cartBytes, long eventBytes, long countBytes, long pendingBytes) {
+    /** A cell's slot has 31 bits. The margin is for free cells and commands in flight. */
+    public static final long MAX_TOTAL_BYTES = (1L << 31) * CellPool.CELL_BYTES / 8 * 7;
+
     /** For the executing thread, between two windows. */
     static CatalogSize measureTables(CatalogTables tables, List<Lane> lanes) {
         long holdCount = 0;

@@ -75,7 +75,9 @@ public final class MemoryAccount implements AutoCloseable {
     }
 
     private long computeMaxCatalogBytes(HeapShares shares) {
-        return shares.maxStateBytes() - inventory.getSeats().getMaxStateBytes().orElseThrow();
+        return Math.min(
+                CatalogSize.MAX_TOTAL_BYTES,
+                shares.maxStateBytes() - inventory.getSeats().getMaxStateBytes().orElseThrow());
     }
 
     /**

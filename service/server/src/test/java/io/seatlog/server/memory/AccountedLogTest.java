@@ -65,6 +65,17 @@ class AccountedLogTest {
         account.close();
     }
 
+    @Test
+    void catalogCannotOutgrowItsSlotsInAnyHeap() {
+        long terabyte = 1L << 40;
+        try (var largeAccount =
+                new MemoryAccount(inventory, () -> new HeapShares(terabyte, terabyte, terabyte, 0, 1))) {
+            var reservation = largeAccount.reserveMemory(new long[] {128L << 30, 100L << 30}, new int[2], false);
+
+            assertThat(reservation.oversizedIndexes().stream()).containsExactly(0);
+        }
+    }
+
     /** Executes the submitted batches when the test says so. */
     private final class DeferredLog implements CommandLog {
         private final List<Runnable> executions = new ArrayList<>();
