@@ -482,7 +482,7 @@ paths:
       operationId: getMembers
       summary: >-
         List the voters, so that a client can follow a change. A replica answers 503 to any request whose header
-        "Seatlog-Min-Epoch: CLUSTER_ID/EPOCH" names a later epoch than its own. A read replica ignores that header.
+        "Seatlog-Min-Epoch: CLUSTER_ID/EPOCH" names a later epoch than its own. A read replica has the latest that it has heard of.
       security: [token: [sell], token: [refund], token: [catalog], token: [read], token: [feed], token: [metrics], token: [backup], token: [admin]]
       responses:
         "200":

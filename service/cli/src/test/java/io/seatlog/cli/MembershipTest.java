@@ -37,6 +37,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follows docs/membership.md with replicas in this JVM. */
 @Timeout(240)
@@ -231,6 +233,33 @@ class MembershipTest {
         requireSuccess(runCommand("status", "--wait", "2m"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void growthToFiveWaitsUntilAMemberThatMissedItRunsOrIsRemoved(boolean isRemoved) throws Exception {
+        deployment = TestDeployment.createPlaintext(directory);
+        startCluster();
+        stopServer("frankfurt");
+        requireSuccess(runCommand("member", "add", "osaka=127.0.0.1", "--base-port", findFreePort()));
+        startVoter("osaka");
+        requireSuccess(runCommand("member", "add", "lima=127.0.0.1", "--base-port", findFreePort()));
+        startServer("lima", 2);
+
+        while (!runCommand("status")
+                .output()
+                .contains("f rises to 2 only once every member has run in epoch 4; start or remove these: frankfurt")) {
+            Thread.sleep(100);
+        }
+        assertThat(runCommand("member", "list").output()).containsPattern("lima .* learner");
+        requireSuccess(runCommand("hold", 1, "--owner", "42"));
+
+        if (isRemoved) {
+            requireSuccess(runCommand("member", "remove", "frankfurt"));
+        } else {
+            startServer("frankfurt", 2);
+        }
+        waitUntilVoting("lima");
+    }
+
     @Test
     void removalIsRefusedWhileTheRemainingMemberLacksAPartOfTheFeed() throws Exception {
         deployment = TestDeployment.createPlaintext(directory);
@@ -417,6 +446,10 @@ class MembershipTest {
 
     private void startVoter(String name) throws IOException, InterruptedException {
         startServer(name, 2);
+        waitUntilVoting(name);
+    }
+
+    private void waitUntilVoting(String name) throws InterruptedException {
         while (!runCommand("member", "list")
                 .output()
                 .matches("(?s).*%s +\\S+ +SERVING +\\d +voter +complete.*".formatted(name))) {

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * types of the last section, which are never sent.
  */
 public sealed interface Message {
-    /** Probes pass between replicas whatever their incarnations, and reveal no log position. */
+    /** Probes pass between replicas whatever their incarnations, and reveal no log position. A learner is probed with a query. */
     default boolean isProbeTraffic() {
-        return this instanceof Probe || this instanceof ProbeReply;
+        return this instanceof Probe || this instanceof ProbeReply || this instanceof ChangeQuery;
     }
 
     /** Whether this is one of the types of the last section. */
@@ -277,7 +277,7 @@ public sealed interface Message {
 
     sealed interface EpochMessage extends Message {}
 
-    /** Asks a member of the next epoch whether the sender may propose a seal with {@code successor}. */
+    /** Asks a member of the next epoch whether the sender may propose a seal with {@code successor}, or a learner whether it still is one. */
     record ChangeQuery(long nonce, Epoch successor) implements EpochMessage {}
 
     /**

@@ -101,7 +101,10 @@ record MessageDispatcher(
             switch (message) {
                 case Heartbeat heartbeat ->
                     detector.onHeartbeat(sender, heartbeat, new LogPosition(0, envelope.position()));
-                case ProbeReply reply -> rejoin.onLearnerReply(sender, reply);
+                case Message.ChangeReply reply -> {
+                    rejoin.onLearnerReply(sender, reply);
+                    transition.onMessage(sender, reply);
+                }
                 case Pull _, SnapshotRequest _, Message.EpochMessage _ ->
                     handleMessage(sender, message, envelope.position());
                 default -> {}
@@ -112,7 +115,7 @@ record MessageDispatcher(
 
     private static boolean isRequestToVoter(Message message) {
         return switch (message) {
-            case Recover _, Validate _, Waiting _, AcceptNop _, Pull _ -> true;
+            case Recover _, Validate _, Waiting _, AcceptNop _, Pull _, Probe _ -> true;
             default -> false;
         };
     }

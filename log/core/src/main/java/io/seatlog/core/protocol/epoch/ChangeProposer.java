@@ -139,6 +139,9 @@ public final class ChangeProposer {
     }
 
     public void onQuery(int sender, ChangeQuery query) {
+        if (config.membership().isSuperseded()) {
+            return;
+        }
         Epoch successor = query.successor();
         String objection = successor.clusterVersion() > support.getMaxClusterVersion()
                 ? "its binary supports cluster versions up to %d, not %d"

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.seatlog.command.Epoch;
 import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message.ChangeQuery;
+import io.seatlog.core.message.Message.ChangeReply;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.LimitReport;
 import io.seatlog.core.message.Message.MembershipState;
@@ -367,7 +369,7 @@ public final class Rejoin {
     }
 
     /** The reply shows only that the learner is still in this epoch. */
-    public void onLearnerReply(int sender, ProbeReply reply) {
+    public void onLearnerReply(int sender, ChangeReply reply) {
         if (reply.nonce() == round.nonce) {
             round.learnerMask |= 1 << sender;
         }
@@ -375,7 +377,7 @@ public final class Rejoin {
 
     /** Returns the learners without whose replies this replica cannot rejoin unless a quorum votes. */
     public int getAwaitedLearnerMask() {
-        return isRejoining() && !isVerified() ? requiredLearnerMask & ~round.learnerMask : 0;
+        return phase == Phase.COLLECTING_LIMITS ? requiredLearnerMask & ~round.learnerMask : 0;
     }
 
     /**
@@ -394,7 +396,11 @@ public final class Rejoin {
                 : allPeersMask;
         if ((probedMask | getAwaitedLearnerMask()) != 0 && now - round.sentAt >= PROBE_INTERVAL) {
             round.sentAt = now;
-            outbox.sendToEach(probedMask | getAwaitedLearnerMask(), new Probe(round.nonce));
+            outbox.sendToEach(probedMask, new Probe(round.nonce));
+            // A learner of release 0.5.0 ignores a Probe, and answers this only for the sender's latest incarnation.
+            outbox.sendToEach(
+                    getAwaitedLearnerMask(),
+                    new ChangeQuery(round.nonce, config.getEpoch().createSuccessor()));
         }
         if (!isVerified() || !clock.isSynchronized()) {
             return;
