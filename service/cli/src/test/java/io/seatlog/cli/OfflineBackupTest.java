@@ -10,10 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -89,14 +86,7 @@ class OfflineBackupTest {
     /** Release 0.3.0 sold seat 1, and seat 2 just before its three replicas were killed. */
     @Test
     void recoversLastSaleOfEarlierReleaseOnlyOnRequest() throws IOException {
-        try (var archive =
-                new ZipInputStream(Objects.requireNonNull(getClass().getResourceAsStream("9333c9f-killed.zip")))) {
-            for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
-                Path file = directory.resolve(entry.getName());
-                Files.createDirectories(Objects.requireNonNull(file.getParent()));
-                Files.copy(archive, file);
-            }
-        }
+        TestDeployment.extractArchive(directory, "9333c9f-killed.zip");
         String tokyo = "--data-dir=" + directory.resolve("tokyo");
 
         CliResult single = writeBackup("single", tokyo);

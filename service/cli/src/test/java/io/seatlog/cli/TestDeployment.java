@@ -17,6 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 
 /** Three replicas on loopback, set up with the commands of docs/deployment.md. They can run in this JVM. */
 final class TestDeployment implements AutoCloseable {
@@ -47,6 +50,28 @@ final class TestDeployment implements AutoCloseable {
 
     static TestDeployment createPlaintext(Path directory) throws IOException {
         return new TestDeployment(directory, ClusterConfig.create(PortLayout.assignFreePorts(NAMES)));
+    }
+
+    /** Opens the files of an earlier release, on free ports. */
+    static TestDeployment extractResource(Path directory, String resourceName) throws IOException {
+        extractArchive(directory, resourceName);
+        return new TestDeployment(
+                directory,
+                ConfigFile.loadConfig(directory.resolve("cluster.toml"))
+                        .withReplicas(PortLayout.assignFreePorts(NAMES)));
+    }
+
+    static void extractArchive(Path directory, String resourceName) throws IOException {
+        try (var archive =
+                new ZipInputStream(Objects.requireNonNull(TestDeployment.class.getResourceAsStream(resourceName)))) {
+            for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+                if (!entry.isDirectory()) {
+                    Path file = directory.resolve(entry.getName());
+                    Files.createDirectories(Objects.requireNonNull(file.getParent()));
+                    Files.copy(archive, file);
+                }
+            }
+        }
     }
 
     static void requireSuccess(CliResult result) {
