@@ -14,6 +14,9 @@ Found by a tester (a model) in a review of 0.5.0; the first three were shown on 
 A directory for the library below the data directory was the tester's proposal. Deleting it at once needs no cleanup at the next start, and also covers the tools.
 The warm-up's disposable cluster and an orderly stop only log their exceptions.
 
-**Cost.** A bug that a request triggers on a background thread now restarts the replica, where it had disabled one function.
+**Cost.** A bug in background work now restarts the replica, where it had disabled one function.
+
+A reviewer (a model) saw that the thread of a history stream rethrew its exceptions, so one call could now have ended the process. It logs them, like the other threads that serve single calls.
+Four malformed requests also used up that stream's subscribers, since gRPC closes such a call without cancelling it. `HistoryStreamTest` covers both.
 
 No test had run without the native libraries. `ProcessSupervisionTest` does; the kernel's case was checked only with a preloaded library on processes.

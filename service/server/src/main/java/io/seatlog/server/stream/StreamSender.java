@@ -1,13 +1,17 @@
 package io.seatlog.server.stream;
 
 import io.grpc.stub.ServerCallStreamObserver;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes a gRPC stream from a thread of its own, which blocks while the client does not read. */
 public final class StreamSender<T> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StreamSender.class);
+
     // Polling spares the executor thread a system call per event.
     public static final long POLL_INTERVAL_MILLIS = 10;
 
-    /** Produces the messages of a stream. It is interrupted when the call is cancelled. */
+    /** Produces the messages of a stream. It is interrupted when the call has ended. */
     public interface Producer {
         void sendMessages() throws InterruptedException;
     }
@@ -30,15 +34,18 @@ public final class StreamSender<T> {
             try {
                 producer.sendMessages();
             } catch (InterruptedException _) {
-                // The call was cancelled.
+                // The call has ended.
             } catch (RuntimeException exception) {
+                // An uncaught exception would end the process.
+                LOGGER.error("The stream of the thread {} has failed", threadName, exception);
                 call.onError(exception);
-                throw exception;
             } finally {
                 onExit.run();
             }
         });
         call.setOnCancelHandler(thread::interrupt);
+        // gRPC closes the call itself after a malformed request.
+        call.setOnCloseHandler(thread::interrupt);
         thread.start();
     }
 
