@@ -25,7 +25,7 @@ class ResultAccumulatorTest {
             accumulator.addResults(FIRST, new InstanceId(0, count * CHECKPOINT_MICROS), 1, 1, count);
             accumulator.advanceWatermark(count * CHECKPOINT_MICROS);
         }
-        accumulator.retainSums(TimestampVector.create(3, replica -> (replica + 1) * 100 * CHECKPOINT_MICROS));
+        accumulator.retainSums(TimestampVector.create(3, replica -> (replica + 1) * 100L * CHECKPOINT_MICROS));
         RetainedSums previous = accumulator.getRetainedSums();
 
         accumulator.startEpoch(FIRST, SECOND);
