@@ -56,6 +56,21 @@ class JoiningTest extends Scenario {
         assertThat(conflict.attempt().outcome).isEqualTo(Outcome.REQUEST_ID_CONFLICT);
     }
 
+    /** Every hedge has such an ID, so a few of them double the p99 of all commands. */
+    @Test
+    @ExpectedToFail(value = "a submission waits as a whole for the clock", withExceptions = AssertionError.class)
+    void oldRequestIdDoesNotDelayTheRestOfItsSubmission() {
+        startCluster();
+        Request old = createRequest("old", OTHER_KEY);
+        runFor(400 * MILLISECOND);
+        long proposedCount = getReplica(R0).getMetric(Metric.PROPOSED_INSTANCES_TOTAL);
+
+        cluster.submitRequests(R0, List.of(old, createRequest("current", KEY)));
+        runFor(10 * MILLISECOND, _ -> true);
+
+        assertThat(getReplica(R0).getMetric(Metric.PROPOSED_INSTANCES_TOTAL)).isGreaterThan(proposedCount);
+    }
+
     @Test
     void otherPayloadWaitsForItsOwnInstance() {
         startCluster();
