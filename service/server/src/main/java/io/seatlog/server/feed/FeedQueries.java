@@ -24,6 +24,7 @@ final class FeedQueries {
     private final CursorCodec cursors;
     private final AtomicLong expiredCursorCount = new AtomicLong();
     private volatile boolean isStopping;
+    private volatile boolean isDiskHung;
 
     FeedQueries(ChangeFeed feed, CursorCodec cursors, FeedHost host, long retryWindowMillis) {
         this.feed = feed;
@@ -37,6 +38,20 @@ final class FeedQueries {
             throw Status.UNAVAILABLE.withDescription("the replica is stopping").asException();
         }
         host.checkAvailable();
+    }
+
+    void setDiskHung(boolean isHung) {
+        isDiskHung = isHung;
+    }
+
+    /** Like {@link #checkAvailable()}, and fails if reading after {@code cursorMicros} would block on a hung disk. */
+    void checkAvailable(long cursorMicros) throws StatusException {
+        checkAvailable();
+        if (isDiskHung && cursorMicros < feed.getRecentFloorMicros()) {
+            throw Status.UNAVAILABLE
+                    .withDescription("a read of this replica's feed disk does not return")
+                    .asException();
+        }
     }
 
     void stopServing() {
@@ -96,7 +111,7 @@ final class FeedQueries {
     /** @param source returns the batches of {@code reader} */
     @Nullable
     ChangeBatch pollBatch(FeedReader reader, FeedStreams.Source<ChangeBatch.Builder> source) throws StatusException {
-        checkAvailable();
+        checkAvailable(reader.getCompleteMicros());
         try {
             ChangeBatch.Builder batch = source.pollMessage();
             return batch == null ? null : addStaleness(batch);

@@ -93,7 +93,7 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
 
         @Override
         public @Nullable FeedBlock pollMessage() throws StatusException {
-            queries.checkAvailable();
+            queries.checkAvailable(cursorMicros);
             if (cursorMicros >= throughMicros) {
                 throw Status.OK.asException();
             }

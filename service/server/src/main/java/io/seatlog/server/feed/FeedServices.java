@@ -30,6 +30,7 @@ public final class FeedServices implements AutoCloseable {
     private static final int MIN_HEAP_BYTES_PER_RETAINED_BYTE = 8;
     private static final int THREAD_COUNT = 4;
     private static final int PAGE_THREAD_COUNT = 2;
+    private static final int SCAN_THREAD_COUNT = 2;
     /** A stream must also end when its host becomes unavailable, which does not advance the feed. */
     private static final long WAKE_INTERVAL_MILLIS = 200;
 
@@ -37,32 +38,33 @@ public final class FeedServices implements AutoCloseable {
     private final ChangeFeed feed;
     private final FeedQueries queries;
     private final OwnershipService ownershipService;
-    private final ScheduledThreadPoolExecutor executor = new SupervisedScheduler(
-            THREAD_COUNT, Thread.ofPlatform().daemon().name("feed-reader-", 0).factory());
-    /** Apart from {@link #executor}, so that no read replica's block waits behind the pages of a consumer. */
-    private final ThreadPoolExecutor pageEncoders = new ThreadPoolExecutor(
-            PAGE_THREAD_COUNT,
-            PAGE_THREAD_COUNT,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name("feed-encoder-", 0).factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+    /** Its tasks read no file. */
+    private final ScheduledThreadPoolExecutor timer = new SupervisedScheduler("feed-timer");
 
-    private final QueryRunner runner = new QueryRunner(executor);
-    private final FeedStreams consumerStreams = new FeedStreams(executor);
-    private final FeedStreams replicaStreams = new FeedStreams(executor);
+    // Each kind of caller has its own threads, so that no consumer and no query delays replication.
+    private final FeedThreads replicaThreads = new FeedThreads("feed-sender-", THREAD_COUNT, System::nanoTime);
+    private final FeedThreads consumerThreads = new FeedThreads("feed-reader-", THREAD_COUNT, System::nanoTime);
+
+    /** A query can scan every segment, so more threads would only take more CPU time. */
+    private final ThreadPoolExecutor historyScanners = createFixedPool("feed-scanner-", SCAN_THREAD_COUNT);
+
+    private final ThreadPoolExecutor pageEncoders = createFixedPool("feed-encoder-", PAGE_THREAD_COUNT);
+
+    private final QueryRunner runner = new QueryRunner(consumerThreads, timer);
+    private final FeedStreams consumerStreams = new FeedStreams(consumerThreads);
+    private final FeedStreams replicaStreams = new FeedStreams(replicaThreads);
 
     public FeedServices(ClusterConfig config, ChangeFeed feed, FeedHost host, IntSupplier getSeatCount) {
         clusterId = config.clusterId();
         this.feed = feed;
-        executor.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+        timer.setRemoveOnCancelPolicy(true);
+        timer.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
         queries = new FeedQueries(feed, new CursorCodec(clusterId), host, config.getSetting(Setting.RETRY_WINDOW_MS));
-        ownershipService = new OwnershipService(queries, runner, getSeatCount);
+        ownershipService = new OwnershipService(queries, new QueryRunner(historyScanners, timer), getSeatCount);
         feed.setHeadListener(this::wakeStreams);
-        var _ = executor.scheduleWithFixedDelay(
-                this::wakeStreams, WAKE_INTERVAL_MILLIS, WAKE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        var _ = executor.scheduleWithFixedDelay(queries.expiryTrackers::removeIdleTrackers, 10, 10, TimeUnit.SECONDS);
+        var _ = timer.scheduleWithFixedDelay(
+                this::runPeriodicTasks, WAKE_INTERVAL_MILLIS, WAKE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = timer.scheduleWithFixedDelay(queries.expiryTrackers::removeIdleTrackers, 10, 10, TimeUnit.SECONDS);
     }
 
     public static ChangeFeed createFeed(ClusterConfig config, Path dataDirectory) {
@@ -75,6 +77,24 @@ public final class FeedServices implements AutoCloseable {
                         Runtime.getRuntime().maxMemory() / MIN_HEAP_BYTES_PER_RETAINED_BYTE),
                 config.getSetting(Setting.FEED_MAX_DISK_MIB) << 20,
                 Duration.ofDays(config.getSetting(Setting.FEED_RETENTION_DAYS))));
+    }
+
+    private static ThreadPoolExecutor createFixedPool(String threadName, int threadCount) {
+        return new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name(threadName, 0).factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    private void runPeriodicTasks() {
+        replicaThreads.replaceBlockedThreads();
+        consumerThreads.replaceBlockedThreads();
+        queries.setDiskHung(replicaThreads.isDiskHung() || consumerThreads.isDiskHung());
+        wakeStreams();
     }
 
     private void wakeStreams() {
@@ -133,7 +153,10 @@ public final class FeedServices implements AutoCloseable {
     public void close() {
         queries.stopServing();
         wakeStreams();
-        executor.shutdown();
+        timer.shutdownNow();
+        replicaThreads.close();
+        consumerThreads.close();
+        historyScanners.shutdown();
         pageEncoders.shutdown();
     }
 }

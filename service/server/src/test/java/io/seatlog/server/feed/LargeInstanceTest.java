@@ -138,7 +138,7 @@ class LargeInstanceTest {
         closer.register(executor::shutdownNow);
         var route = new ChangesRoute(
                 new FeedQueries(replica.feed, CURSORS, host, FeedFixture.RETRY_WINDOW_MILLIS),
-                new QueryRunner(executor));
+                new QueryRunner(executor, executor));
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         FrontEnd frontEnd = FrontEnd.start(
                 new InProcessLog(),
