@@ -5,20 +5,32 @@ import java.util.Optional;
 
 /**
  * Stale reads of a catalog, from any thread while commands execute. A hold whose deadline is not after {@code nowMs}
- * counts as expired.
+ * counts as expired. A read throws {@link ExpensiveReadException} once it has used its {@link ReadBudget}.
  */
 public interface CatalogView {
     /** Returns an event's state and counts. An archived event has no sections. */
-    Optional<EventSummary> findEvent(long eventId, long nowMs);
+    Optional<EventSummary> findEvent(long eventId, long nowMs, ReadBudget budget);
+
+    default Optional<EventSummary> findEvent(long eventId, long nowMs) {
+        return findEvent(eventId, nowMs, ReadBudget.createUnlimited());
+    }
 
     /** Returns a section's seats; empty if the event is unknown or archived, or has no such section. */
-    Optional<SectionMap> findSectionMap(long eventId, int section, long nowMs);
+    Optional<SectionMap> findSectionMap(long eventId, int section, long nowMs, ReadBudget budget);
+
+    default Optional<SectionMap> findSectionMap(long eventId, int section, long nowMs) {
+        return findSectionMap(eventId, section, nowMs, ReadBudget.createUnlimited());
+    }
 
     /**
      * Returns up to {@code limit} held, sold and refunded carts of an owner, by ascending ID above {@code afterCartId}, and any further ones with the
      * last ID. Only cluster version 1 creates those.
      */
-    List<CartSummary> listCarts(long owner, long afterCartId, int limit, long nowMs);
+    List<CartSummary> listCarts(long owner, long afterCartId, int limit, long nowMs, ReadBudget budget);
+
+    default List<CartSummary> listCarts(long owner, long afterCartId, int limit, long nowMs) {
+        return listCarts(owner, afterCartId, limit, nowMs, ReadBudget.createUnlimited());
+    }
 
     /** Returns a number that differs whenever the event or a section of it may have changed, other than by time. */
     long getChangeCount(long eventId);

@@ -2,8 +2,6 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogKeys;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Returns the memory of deleted carts to the heap, where events, channels and tables can use it. It moves the carts out of the last pages
@@ -94,13 +92,10 @@ final class CartCompactor {
     }
 
     private void moveCart() {
-        List<Event> holdingEvents = listHoldingEvents();
-        holdingEvents.forEach(tables.events.changes::markEvent);
         if (!cells.isEvacuated(cart.slot)) {
             store.cells.replaceCart(cart, store.freeSlots);
             return;
         }
-        holdingEvents.forEach(event -> HoldTable.removeHold(event.holds, cart));
         writer.heldCharges.removeCart(cart);
         store.removeCart(cart, store.freeSlots);
         cart.slot = 0;
@@ -108,23 +103,10 @@ final class CartCompactor {
         if (cart.state == CartState.HELD) {
             writer.heldCharges.addCart(cart);
         }
-        holdingEvents.forEach(event -> tables.events.setHolds(event, HoldTable.addHold(event.holds, cart)));
         // The old slot may have had a mark, and an entry in a queue.
         tables.carts.marks.markSlot(cart.slot);
         if (cart.state == CartState.RELEASED || CartItems.hasExpiredItem(tables.events, cart)) {
             writer.removalQueue.addCart(cart);
         }
-    }
-
-    /** Returns the events whose {@link HoldTable} has the cart. */
-    private List<Event> listHoldingEvents() {
-        List<Event> events = new ArrayList<>();
-        for (int index = 0; cart.state == CartState.HELD && index < cart.itemCount; index++) {
-            Event event = tables.events.getItemEvent(cart.items[index]);
-            if (!event.isArchived() && cart.deadlineMs > event.getTimeMs() && cart.isFirstOfEvent(index)) {
-                events.add(event);
-            }
-        }
-        return events;
     }
 }

@@ -197,10 +197,12 @@ final class CartExchanger {
             Event event = named.getEventAt(index);
             boolean wasInEvent = oldCart.findItem(event.getSlot()) >= 0;
             boolean isInEvent = newCart.findItem(event.getSlot()) >= 0;
-            if (isInEvent && !wasInEvent) {
-                occupancy.addCart(event, newCart);
-            } else if (wasInEvent && !isInEvent) {
+            // A hold's entries name its seats.
+            if (wasInEvent && !(isInEvent && oldCart.wasSold())) {
                 occupancy.removeCart(event, oldCart);
+            }
+            if (isInEvent && !(wasInEvent && oldCart.wasSold())) {
+                occupancy.addCart(event, newCart);
             }
         }
     }

@@ -205,12 +205,12 @@ final class CartExecutor {
 
     private void extendCart(long deadlineMs) {
         if (deadlineMs > cart.deadlineMs) {
-            cart.deadlineMs = deadlineMs;
             for (int index = 0; index < cart.itemCount; index++) {
                 if (cart.isFirstOfEvent(index)) {
-                    HoldTable.updateDeadline(tables.accessEvent(cart.items[index]).holds, cart);
+                    occupancy.extendHold(tables.accessEvent(cart.items[index]), cart, deadlineMs);
                 }
             }
+            cart.deadlineMs = deadlineMs;
         }
         saveChange();
     }

@@ -6,6 +6,8 @@ import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogView;
+import io.seatlog.catalog.ExpensiveReadException;
+import io.seatlog.catalog.ReadBudget;
 import io.seatlog.catalog.ResultCodec;
 import io.seatlog.command.BatchProcessor;
 import io.seatlog.command.ByteWriter;
@@ -17,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -34,6 +38,12 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     private static final long BYTES_PER_SEAT = 24;
     private static final long UNRESERVED_SEATS = 10_000_000;
 
+    /** See {@link ReadBudget}. */
+    private static final long MAX_LOCKED_WORK = 4_096;
+
+    private static final long READ_PAUSE_NANOS = 200_000;
+    private static final long RECLAIM_PAUSE_NANOS = 2_000_000;
+
     private final CatalogTables tables;
     private final List<Lane> lanes;
     private final ChangeSequence changes;
@@ -42,6 +52,10 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     private final CatalogReader reader;
     private Consumer<? super CorruptedStateException> corruptionHandler = _ -> {};
     private boolean isRestoring;
+
+    /** The executing thread is waiting for the monitor. */
+    private volatile boolean isStepWaiting;
+
     private volatile CatalogSize size;
 
     /** Sizes for metrics. Carts include the released and expired ones that are still retained. */
@@ -142,10 +156,18 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     }
 
     void executeSchedule(ScheduledCommands commands) {
-        commands.getWindows().forEach(this::executeWindow);
+        commands.getWindows().forEach(window -> runStep(() -> executeWindow(window)));
     }
 
-    private synchronized void executeWindow(Window window) {
+    private void runStep(Runnable step) {
+        isStepWaiting = true;
+        synchronized (this) {
+            isStepWaiting = false;
+            step.run();
+        }
+    }
+
+    private void executeWindow(Window window) {
         List<LaneWork> works = window.lanes();
         for (int index = 0; index < works.size(); index++) {
             lanes.get(index).writer.reserveSlots(works.get(index).cellCount, works.get(index).extensionCount);
@@ -191,6 +213,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         var replay = new Replay(schedule, commands, results);
         return () -> {
             tables.isReplaying = true;
+            tables.hasReplayed = true;
             try {
                 executeSchedule(schedule);
             } finally {
@@ -206,8 +229,11 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     }
 
     @Override
-    public synchronized void onWatermarkAdvanced(long watermarkMicros) {
+    public void onWatermarkAdvanced(long watermarkMicros) {
+        runStep(() -> runCleanup(watermarkMicros));
+    }
 
+    private void runCleanup(long watermarkMicros) {
         boolean exceedsReserve = size.getTotalBytes() > getMaxStateBytes().orElseThrow();
         cleaner.removeRecords(watermarkMicros / 1000, exceedsReserve);
         compactor.runStep(watermarkMicros / 1000, exceedsReserve);
@@ -307,59 +333,92 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         corruptionHandler = handler;
     }
 
-    private synchronized <T> T readState(Supplier<T> read) {
-        if (isRestoring) {
-            throw new CatalogRestoringException();
+    private <T> T readState(Supplier<T> read) {
+        // The monitor is not fair, so a thread that reads in a loop would keep it.
+        while (isStepWaiting) {
+            LockSupport.parkNanos(READ_PAUSE_NANOS);
         }
+        synchronized (this) {
+            if (isRestoring) {
+                throw new CatalogRestoringException();
+            }
+            return reportCorruption(read);
+        }
+    }
+
+    private <T> T reportCorruption(Supplier<T> read) {
         try {
             return read.get();
         } catch (CorruptedStateException exception) {
-            corruptionHandler.accept(exception);
+            synchronized (this) {
+                corruptionHandler.accept(exception);
+            }
             throw exception;
         }
     }
 
-    /** Takes the monitor only if the event is absent, or changes meanwhile. */
-    private <T> Optional<T> readEvent(long eventId, Function<Event, @Nullable T> read) {
+    /** Takes the monitor only if the event is absent, or changes meanwhile, and then only for {@link #MAX_LOCKED_WORK}. */
+    private <T> Optional<T> readEvent(
+            long eventId, ReadBudget budget, BiFunction<Event, ReadBudget, Supplier<Optional<T>>> copy) {
+        while (true) {
+            Supplier<Optional<T>> result = tryCopyEvent(eventId, event -> copy.apply(event, budget));
+            if (result != null) {
+                return reportCorruption(result);
+            }
+            try {
+                result = readState(() -> {
+                    Event event = tables.events.findEvent(eventId);
+                    return event == null ? Optional::empty : copy.apply(event, new ReadBudget(MAX_LOCKED_WORK));
+                });
+                return reportCorruption(result);
+            } catch (ExpensiveReadException _) {
+                // Whatever changes the event is reclaiming its expired holds.
+                budget.chargeWork(MAX_LOCKED_WORK);
+                LockSupport.parkNanos(RECLAIM_PAUSE_NANOS);
+            }
+        }
+    }
+
+    private <T> @Nullable T tryCopyEvent(long eventId, Function<Event, T> copy) {
         long endedNumber = changes.getEndedNumber();
         try {
             Event event = tables.events.findUnverifiedEvent(eventId);
             if (event != null && changes.readChangeNumber(event) <= endedNumber) {
                 event.verifyFields();
-                T result = read.apply(event);
-                if (changes.readChangeNumber(event) <= endedNumber) {
-                    return Optional.ofNullable(result);
-                }
+                T result = copy.apply(event);
+                return changes.readChangeNumber(event) <= endedNumber ? result : null;
             }
+        } catch (ExpensiveReadException exception) {
+            throw exception;
         } catch (RuntimeException _) {
             // A value was torn, or is damaged. Only the second recurs under the monitor.
         }
-        return readState(
-                () -> Optional.ofNullable(tables.events.findEvent(eventId)).map(read));
+        return null;
     }
 
     @Override
-    public Optional<EventSummary> findEvent(long eventId, long nowMs) {
-        return readEvent(eventId, event -> reader.summarizeEvent(event, nowMs));
+    public Optional<EventSummary> findEvent(long eventId, long nowMs, ReadBudget budget) {
+        return readEvent(eventId, budget, (event, attemptBudget) -> reader.summarizeEvent(event, nowMs, attemptBudget));
     }
 
     @Override
-    public Optional<SectionMap> findSectionMap(long eventId, int section, long nowMs) {
+    public Optional<SectionMap> findSectionMap(long eventId, int section, long nowMs, ReadBudget budget) {
         return readEvent(
                 eventId,
-                event -> event.isArchived()
+                budget,
+                (event, attemptBudget) -> event.isArchived()
                                 || section < 0
                                 || section >= event.getSeats().layout.getSectionCount()
-                        ? null
-                        : reader.mapSection(event, section, nowMs));
+                        ? Optional::empty
+                        : reader.mapSection(event, section, nowMs, attemptBudget));
     }
 
     @Override
-    public List<CartSummary> listCarts(long owner, long afterCartId, int limit, long nowMs) {
+    public List<CartSummary> listCarts(long owner, long afterCartId, int limit, long nowMs, ReadBudget budget) {
         List<CartSummary> summaries = new ArrayList<>();
         for (long lastCartId = afterCartId; summaries.size() < limit && lastCartId < Long.MAX_VALUE; ) {
             long startId = lastCartId;
-            lastCartId = readState(() -> reader.collectCarts(owner, startId, nowMs, summaries));
+            lastCartId = readState(() -> reader.collectCarts(owner, startId, nowMs, budget, summaries));
         }
         long lastListedId = summaries.size() > limit ? summaries.get(limit - 1).cartId() : Long.MAX_VALUE;
         return summaries.stream()

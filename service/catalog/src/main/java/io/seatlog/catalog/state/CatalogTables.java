@@ -31,6 +31,9 @@ final class CatalogTables {
     /** The current commands have succeeded on a voter, under any cluster version. So the most permissive rules apply. */
     boolean isReplaying;
 
+    /** The state follows a feed instead of the log. */
+    boolean hasReplayed;
+
     private TableSizes sizes;
     private volatile int shardMask;
 

@@ -1,6 +1,7 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
+import io.seatlog.catalog.CatalogKeys;
 import java.util.List;
 
 /**
@@ -33,9 +34,11 @@ final class Cleaner {
     final ReleasedCartRemover remover;
 
     private final CatalogTables tables;
-    private final Occupancy occupancy;
+    private final HoldReclaimer reclaimer;
     private final TicketLimits limits;
+    private final List<Lane> lanes;
     private final List<RemovalQueue> queues;
+    private final LongList matchedSlots = new LongList(Prefetching.WINDOW_SIZE);
     private final Cart cart = new Cart();
     private final Prefetching prefetching = new Prefetching();
     private final int[] slots = new int[Prefetching.WINDOW_SIZE];
@@ -50,7 +53,8 @@ final class Cleaner {
     Cleaner(CatalogTables tables, List<Lane> lanes) {
         this.tables = tables;
         remover = new ReleasedCartRemover(tables.carts);
-        occupancy = lanes.getFirst().occupancy;
+        this.lanes = lanes;
+        reclaimer = new HoldReclaimer(tables, lanes.getFirst().occupancy);
         limits = lanes.getFirst().limits;
         queues = lanes.stream().map(lane -> lane.writer.removalQueue).toList();
     }
@@ -81,10 +85,15 @@ final class Cleaner {
         long extraCount = mayWait
                 ? Math.max(0, MIN_WAITING_CARTS - remover.dueEntries.getSize())
                 : MIN_STEP_CARTS + Math.min(MAX_STEP_CARTS, 100 * elapsedMs);
+        reclaimer.runStep(watermarkMs, elapsedMs);
+        // Each entry stems from a hold. So two per new hold keep up with any command rate, however many are due at
+        // once.
+        long allowance = extraCount;
+        for (Lane lane : lanes) {
+            allowance += 2 * lane.occupancy.takeNewHoldCount();
+        }
         for (RemovalQueue queue : queues) {
-            // Removing twice as many carts as are queued keeps up with any command rate.
-            long allowance = 2 * queue.takeAddedCount() + extraCount / queues.size();
-            queue.moveDueEntries(watermarkMs, allowance, remover.dueEntries);
+            allowance -= queue.moveDueEntries(watermarkMs, allowance, remover.dueEntries);
         }
         removeEntries(remover.dueEntries, mayWait ? MAX_WAITING_CARTS : 0, watermarkMs);
         removeEntries(remover.deferredEntries, 0, watermarkMs);
@@ -116,26 +125,49 @@ final class Cleaner {
             }
             prefetching.consumeSum(tables.carts.store.loadRemovals(hashes, slots, count));
             for (int index = 0; index < count; index++) {
-                removeIfInvisible(slots[index], watermarkMs);
+                collectSlots(hashes[index], slots[index]);
             }
+            long sum = 0;
+            for (int index = 0; index < matchedSlots.getSize(); index++) {
+                sum += tables.carts.store.cells.loadCell((int) matchedSlots.getArray()[index]);
+            }
+            prefetching.consumeSum(sum);
+            for (int index = 0; index < matchedSlots.getSize(); index++) {
+                removeQueuedCart((int) matchedSlots.getArray()[index], watermarkMs);
+            }
+            matchedSlots.clearValues();
         }
     }
 
-    private void removeIfInvisible(int slot, long watermarkMs) {
-        if (!tables.carts.store.loadCart(slot, cart) || CartRetention.getRemovalMs(tables, cart) > watermarkMs) {
+    private void collectSlots(int hash, int slot) {
+        if (slot != 0) {
+            matchedSlots.addValue(slot);
             return;
         }
-        for (int index = 0; index < cart.itemCount && cart.state == CartState.HELD; index++) {
-            Event event = tables.events.getItemEvent(cart.items[index]);
-            if (cart.deadlineMs > event.getTimeMs()) {
-                tables.events.changes.markEvent(event);
-            }
+        for (long match = 0; (match = tables.carts.store.cartsById.findMatch(hash, match)) != 0; ) {
+            matchedSlots.addValue(CartIndex.getSlot(match));
         }
+    }
 
+    private void removeQueuedCart(int slot, long watermarkMs) {
+        // An expiry knows only the deadline, and notAfterMs can keep the cart for longer.
+        if (!removeIfInvisible(slot, watermarkMs) && cart.getState(watermarkMs) == CartState.EXPIRED) {
+            queues.getFirst().addEntry(CatalogKeys.hashId(cart.cartId), 0, cart.getUnsoldVisibleUntilMs());
+        }
+    }
+
+    /** Returns false if the slot keeps a cart, which is then in {@link #cart}. A hold's seats stay with the {@link HoldReclaimer}. */
+    private boolean removeIfInvisible(int slot, long watermarkMs) {
+        if (!tables.carts.store.loadCart(slot, cart)) {
+            return true;
+        }
+        if (CartRetention.getRemovalMs(tables, cart) > watermarkMs) {
+            return false;
+        }
         if (cart.state == CartState.HELD) {
             limits.dropHold(cart);
-            occupancy.reclaimCart(cart);
         }
         tables.carts.deleteCart(cart, tables.carts.store.freeSlots);
+        return true;
     }
 }

@@ -367,6 +367,14 @@ final class EventSeats {
         changeItem(item, isSold, false);
     }
 
+    /** @param runCount of the runs that one expiry has freed, or is about to */
+    void prepareExpiry(int runCount) {
+        // Beyond one run per block, finding all bounds again costs less than raising each.
+        if (runCount > layout.getCapacity() / RowBounds.BLOCK_SEATS) {
+            rowBounds = null;
+        }
+    }
+
     void changeItem(long item, boolean isSold, boolean isTaken) {
         changeItem(item, layout.findSection(PackedItem.getOffset(item)), isSold, isTaken);
     }

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Bounds what a command adds to the {@link CatalogSize}, before it is proposed. Thread-safe, and never blocks. */
 final class GrowthBounds {
     private static final long BYTES_PER_CART = CellPool.CELL_BYTES + CartIndex.MAX_BYTES_PER_ENTRY;
-    private static final long BYTES_PER_HELD_EVENT =
-            HoldTable.MAX_BYTES_PER_HOLD + HeldCharges.BYTES_PER_CHARGE + LimitCounts.MAX_BYTES_PER_COUNT;
+    private static final long BYTES_PER_HELD_EVENT = HeldCharges.BYTES_PER_CHARGE + LimitCounts.MAX_BYTES_PER_COUNT;
 
     /** For an event whose creation may be in flight too. */
     private static final long MAX_CHANNEL_BYTES =
@@ -70,7 +69,9 @@ final class GrowthBounds {
     }
 
     private static long computeHoldBytes(int itemCount) {
-        return computeCartBytes(itemCount, BYTES_PER_HELD_EVENT) + HeldCharges.BYTES_PER_INDEX;
+        return computeCartBytes(itemCount, BYTES_PER_HELD_EVENT)
+                + (long) HoldTable.MAX_BYTES_PER_HOLD * itemCount
+                + HeldCharges.BYTES_PER_INDEX;
     }
 
     private static long computeCartBytes(int itemCount, long bytesPerEvent) {

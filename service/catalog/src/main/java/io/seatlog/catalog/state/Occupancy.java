@@ -4,15 +4,17 @@ import io.seatlog.catalog.CartState;
 
 /**
  * Keeps what events derive from their carts: the taken seats, the cart counts and the deadlines. A held cart takes seats in an event until
- * that event's time reaches its deadline, so an expiry changes no cart.
+ * that event's time reaches its deadline, or the {@link HoldReclaimer} finds it below the watermark. An expiry neither reads nor changes a cart.
  */
 final class Occupancy {
     private final CatalogTables tables;
     private final LaneWriter writer;
-    private final Cart expiredCart = new Cart();
-    private final Prefetching prefetching = new Prefetching();
+    private final HoldRuns runs = new HoldRuns();
+    private final long[] expiryBuffer = new long[ExpiredRuns.BUFFER_WORDS];
+    private long newHoldCount;
 
-    // What this lane has added to the sums of the events' held carts: of all events, and of those with a ticket limit.
+    // What this lane has added to two sums: of the entries of all hold tables, and of the held carts of the events with
+    // a ticket limit.
     long holdCount;
     long limitedHoldCount;
 
@@ -31,51 +33,51 @@ final class Occupancy {
         event.setTimeMs(nowMs);
         writer.markStatus(event);
         if (HoldTable.mayHaveExpired(event.holds, nowMs)) {
-            reclaimExpiredHolds(event, nowMs);
+            reclaimExpiredHolds(event, nowMs, Integer.MAX_VALUE);
         }
     }
 
-    private void reclaimExpiredHolds(Event event, long nowMs) {
-        var slots = new LongList(Prefetching.LINE_WORDS);
-        HoldTable.visitExpiredSlots(event.holds, nowMs, slots::addValue);
-        long sum = 0;
-        for (int index = 0; index < slots.getSize(); index++) {
-            sum += tables.carts.store.cells.loadCell((int) slots.getArray()[index]);
+    /** Frees the seats whose deadline is not after {@code nowMs}; see {@link HoldTable#removeExpiredEntries}. */
+    int reclaimExpiredHolds(Event event, long nowMs, int maxBlockCount) {
+        int oldSize = HoldTable.getSize(event.holds);
+        var expiredRuns = new ExpiredRuns(event.getSeats(), writer.removalQueue, nowMs, expiryBuffer);
+        int blockCount = HoldTable.removeExpiredEntries(event.holds, nowMs, maxBlockCount, expiredRuns);
+        int cartCount = expiredRuns.finishExpiry();
+        event.addCartCounts(-cartCount, -cartCount);
+        countHolds(event, -cartCount, HoldTable.getSize(event.holds) - oldSize);
+        // A pass that has stopped early leaves the entries in one part of the table, which would overfill a smaller
+        // one.
+        if (!HoldTable.mayHaveExpired(event.holds, nowMs)) {
+            tables.events.setHolds(event, HoldTable.shrinkTable(event.holds));
         }
-        prefetching.consumeSum(sum);
-        for (int slot; (slot = HoldTable.findExpiredSlot(event.holds, nowMs)) != 0; ) {
-            tables.carts.store.loadCart(slot, expiredCart);
-            reclaimItems(expiredCart, event);
-            writer.removalQueue.addCart(expiredCart);
-        }
+        return blockCount;
     }
 
-    private void reclaimItems(Cart cart, Event event) {
-        for (int index = 0; index < cart.itemCount; index++) {
-            if (PackedItem.getEventSlot(cart.items[index]) == event.getSlot()) {
-                event.getSeats().freeItem(cart.items[index], false);
-            }
-        }
-        removeCart(event, cart);
-    }
-
-    /** Frees all seats that a held cart still takes. */
+    /** Frees all seats of a held cart that has not expired. */
     void reclaimCart(Cart cart) {
         for (int index = 0; index < cart.itemCount; index++) {
             Event event = tables.accessEvent(cart.items[index]);
-            if (!event.isArchived() && cart.deadlineMs > event.getTimeMs() && cart.isFirstOfEvent(index)) {
-                reclaimItems(cart, event);
+            if (!event.isArchived()) {
+                event.getSeats().freeItem(cart.items[index], false);
+                if (cart.isFirstOfEvent(index)) {
+                    removeCart(event, cart);
+                }
             }
         }
     }
 
-    /** Counts a cart that has entered the event. A held cart needs its slot. */
+    /** Counts a cart that has entered the event. */
     void addCart(Event event, Cart cart) {
         event.addCartCounts(1, 0);
         if (cart.state == CartState.HELD) {
             event.addCartCounts(0, 1);
-            countHolds(event, 1);
-            tables.events.setHolds(event, HoldTable.addHold(event.holds, cart));
+            newHoldCount++;
+            int runCount = 0;
+            for (runs.startCart(); runs.findNextRun(event, cart); runCount++) {
+                tables.events.setHolds(
+                        event, HoldTable.addHold(event.holds, runs.createKey(cart), runs.createValue(cart.deadlineMs)));
+            }
+            countHolds(event, 1, runCount);
         }
     }
 
@@ -88,15 +90,33 @@ final class Occupancy {
 
     void endHold(Event event, Cart cart) {
         event.addCartCounts(0, -1);
-        countHolds(event, -1);
-        HoldTable.removeHold(event.holds, cart);
+        int runCount = 0;
+        for (runs.startCart(); runs.findNextRun(event, cart); runCount++) {
+            HoldTable.removeHold(event.holds, runs.createKey(cart), runs.createValue(cart.deadlineMs));
+        }
+        countHolds(event, -1, -runCount);
         tables.events.setHolds(event, HoldTable.shrinkTable(event.holds));
+    }
+
+    /** Precedes the change of the cart's own deadline. */
+    void extendHold(Event event, Cart cart, long deadlineMs) {
+        for (runs.startCart(); runs.findNextRun(event, cart); ) {
+            HoldTable.replaceValue(
+                    event.holds, runs.createKey(cart), runs.createValue(cart.deadlineMs), runs.createValue(deadlineMs));
+        }
     }
 
     /** For an event that is being archived. */
     void dropHolds(Event event) {
-        countHolds(event, -event.getHeldCartCount());
+        countHolds(event, -event.getHeldCartCount(), -HoldTable.getSize(event.holds));
         tables.events.setHolds(event, HoldTable.EMPTY);
+    }
+
+    /** Returns how often a held cart has entered an event since the last call. */
+    long takeNewHoldCount() {
+        long count = newHoldCount;
+        newHoldCount = 0;
+        return count;
     }
 
     /** Precedes the calls of {@link #restoreHold}. */
@@ -105,9 +125,9 @@ final class Occupancy {
         limitedHoldCount = 0;
     }
 
-    private void countHolds(Event event, int difference) {
-        holdCount += difference;
-        limitedHoldCount += event.getGroupSlot() == 0 ? 0 : difference;
+    private void countHolds(Event event, int cartDifference, int runDifference) {
+        holdCount += runDifference;
+        limitedHoldCount += event.getGroupSlot() == 0 ? 0 : cartDifference;
     }
 
     /** Takes the seats of a restored held cart, in each event in which it has not expired. */
@@ -121,5 +141,7 @@ final class Occupancy {
                 }
             }
         }
+        // No command has paid for its removal.
+        newHoldCount = 0;
     }
 }

@@ -31,7 +31,7 @@ final class ReleasedCartRemover {
                 long entry = dueEntries.popValue();
                 hashes[count] = CartIndex.getHash(entry);
                 slots[count] = CartIndex.getSlot(entry);
-                if (isShardUsed.test(hashes[count])) {
+                if (slots[count] == 0 || isShardUsed.test(hashes[count])) {
                     deferredEntries.pushValue(entry);
                 } else {
                     count++;

@@ -4,10 +4,12 @@ import io.seatlog.catalog.CatalogKeys;
 import java.util.Arrays;
 import java.util.TreeMap;
 
-/** The {@link CartIndex#createEntry entries} of released and expired carts, by the time from which they are invisible. A slot may have been reused since. */
+/** The {@link CartIndex#createEntry entries} of released and expired carts, by the time from which they are invisible. A slot may have been reused since, and is 0 if only the hash is known. */
 final class RemovalQueue {
     private static final int INTERVAL_SHIFT = 8;
-    private static final int CACHE_SIZE = 16;
+
+    /** Covers {@link Cart#GRACE_MS}, over which the entries of one expiry can spread. */
+    private static final int CACHE_SIZE = 256;
 
     private final TreeMap<Long, LongStack> slotsByInterval = new TreeMap<>();
 
@@ -15,18 +17,20 @@ final class RemovalQueue {
     private final long[] cachedIntervals = new long[CACHE_SIZE];
     private final LongStack[] cachedSlots = new LongStack[CACHE_SIZE];
 
-    private long addedCount;
     private long entryCount;
 
     void addCart(Cart cart) {
-        long interval = (cart.getUnsoldVisibleUntilMs() >>> INTERVAL_SHIFT) + 1;
+        addEntry(CatalogKeys.hashId(cart.cartId), cart.slot, cart.getUnsoldVisibleUntilMs());
+    }
+
+    void addEntry(int hash, int slot, long dueMs) {
+        long interval = (dueMs >>> INTERVAL_SHIFT) + 1;
         int index = (int) interval & (CACHE_SIZE - 1);
         if (cachedIntervals[index] != interval) {
             cachedIntervals[index] = interval;
             cachedSlots[index] = slotsByInterval.computeIfAbsent(interval, _ -> new LongStack());
         }
-        cachedSlots[index].pushValue(CartIndex.createEntry(CatalogKeys.hashId(cart.cartId), cart.slot));
-        addedCount++;
+        cachedSlots[index].pushValue(CartIndex.createEntry(hash, slot));
         entryCount++;
     }
 
@@ -34,15 +38,9 @@ final class RemovalQueue {
         return Long.BYTES * entryCount;
     }
 
-    /** Returns how many carts were added since the last call. */
-    long takeAddedCount() {
-        long count = addedCount;
-        addedCount = 0;
-        return count;
-    }
-
-    /** Moves up to {@code maxCount} entries whose time is not after {@code timeMs} to {@code target}. */
-    void moveDueEntries(long timeMs, long maxCount, LongStack target) {
+    /** Moves up to {@code maxCount} entries whose time is not after {@code timeMs} to {@code target}, and returns how many. */
+    long moveDueEntries(long timeMs, long maxCount, LongStack target) {
+        long oldCount = entryCount;
         while (maxCount > 0 && !slotsByInterval.isEmpty() && slotsByInterval.firstKey() <= timeMs >>> INTERVAL_SHIFT) {
             LongStack entries = slotsByInterval.firstEntry().getValue();
             int count = (int) Math.min(maxCount, entries.getSize());
@@ -50,10 +48,11 @@ final class RemovalQueue {
             maxCount -= count;
             entryCount -= count;
             if (entries.isEmpty()) {
-                slotsByInterval.pollFirstEntry();
-                Arrays.fill(cachedIntervals, 0);
+                long interval = slotsByInterval.pollFirstEntry().getKey();
+                cachedIntervals[(int) interval & (CACHE_SIZE - 1)] = 0;
             }
         }
+        return oldCount - entryCount;
     }
 
     void clearSlots() {

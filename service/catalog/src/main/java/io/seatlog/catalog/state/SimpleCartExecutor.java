@@ -127,8 +127,8 @@ final class SimpleCartExecutor {
             endHold(CartState.SOLD);
             store.soldByOwner.addCart(cart.owner, cart.cartId, slot);
         } else if (operation == EXTEND) {
+            occupancy.extendHold(event, cart, Math.max(cart.deadlineMs, deadlineMs));
             cart.deadlineMs = Math.max(cart.deadlineMs, deadlineMs);
-            HoldTable.updateDeadline(event.holds, cart);
             saveStatus();
         }
         writeResult(output, event, section, operation == RELEASE);

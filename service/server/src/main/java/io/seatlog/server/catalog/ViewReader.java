@@ -10,13 +10,17 @@ import io.seatlog.api.GetSectionMapRequest;
 import io.seatlog.api.ListCartsRequest;
 import io.seatlog.api.SectionMapInfo;
 import io.seatlog.catalog.CatalogView;
+import io.seatlog.catalog.ExpensiveReadException;
+import io.seatlog.catalog.ReadBudget;
 import io.seatlog.catalog.state.CatalogRestoringException;
 import io.seatlog.command.CorruptedStateException;
 import io.seatlog.server.catalog.ViewCache.Entry;
 import io.seatlog.server.connection.ReadTurn;
 import io.seatlog.server.submission.InvalidInputException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers stale reads from a {@link CatalogView}, on a voter or a read replica. All readers of an event or a section share
  * one message and its JSON until it changes. Thread-safe, and called on event loops.
+ *
+ * <p>A read throws {@link ExpensiveReadException} rather than delay the loop's commands; {@link #runRead} then repeats it on another thread.
  */
 public final class ViewReader {
     record Answer<M extends Message>(ViewContent<M> content, long asOfMillis, long stalenessMillis) {
@@ -32,11 +38,18 @@ public final class ViewReader {
         }
     }
 
+    interface Read<T> {
+        T readAnswer(ViewReader reader) throws InvalidInputException, StatusException;
+    }
+
     private record Reading<M>(M message, long validUntilMillis) {}
 
     private interface Source<M> {
         Reading<M> readView(long eventId, int section, long asOfMillis) throws StatusException;
     }
+
+    /** See {@link ReadBudget}. It covers the largest page. */
+    static final long MAX_BOUNDED_WORK = 16_384;
 
     private static final int DEFAULT_PAGE_SIZE = 100;
     private static final int MAX_PAGE_SIZE = 1000;
@@ -58,8 +71,14 @@ public final class ViewReader {
     private final long minReuseNanos;
     private final StateClock clock;
     private final LongSupplier readNanos;
-    private final ViewCache<EventInfo> events = new ViewCache<>(MAX_CACHE_BYTES);
-    private final ViewCache<SectionMapInfo> maps = new ViewCache<>(MAX_CACHE_BYTES);
+    private final ViewCache<EventInfo> events;
+    private final ViewCache<SectionMapInfo> maps;
+    private final long maxWork;
+
+    // Two pools, so that no bounded read waits behind a scan.
+    private final ReadPool boundedReads;
+    private final ReadPool scans;
+
     private final Source<EventInfo> eventSource = this::buildEvent;
     private final Source<SectionMapInfo> mapSource = this::buildSectionMap;
 
@@ -72,6 +91,36 @@ public final class ViewReader {
         this.view = view;
         this.clock = clock;
         minReuseNanos = TimeUnit.MILLISECONDS.toNanos(clock.getMinReuseMillis());
+        events = new ViewCache<>(MAX_CACHE_BYTES);
+        maps = new ViewCache<>(MAX_CACHE_BYTES);
+        maxWork = MAX_BOUNDED_WORK;
+        boundedReads =
+                new ReadPool("view-reader-", Math.max(1, Runtime.getRuntime().availableProcessors() / 4), readNanos);
+        scans = new ReadPool("view-scanner-", 1, readNanos);
+    }
+
+    /** Shares the caches of {@code bounded}, and has no limit on a read's work. */
+    private ViewReader(ViewReader bounded) {
+        readNanos = bounded.readNanos;
+        view = bounded.view;
+        clock = bounded.clock;
+        minReuseNanos = bounded.minReuseNanos;
+        events = bounded.events;
+        maps = bounded.maps;
+        maxWork = Long.MAX_VALUE;
+        boundedReads = bounded.boundedReads;
+        scans = bounded.scans;
+    }
+
+    /** Runs {@code read} on this thread if it is cheap, and otherwise again on a pool, which may refuse it. */
+    <T> CompletableFuture<T> runRead(Read<T> read) throws InvalidInputException, StatusException {
+        try {
+            return CompletableFuture.completedFuture(read.readAnswer(this));
+        } catch (ExpensiveReadException _) {
+            return ReadTurn.getCurrentTurn().hasTimeForStaleRead()
+                    ? scans.submitTask(() -> new ViewReader(this).runRead(read))
+                    : boundedReads.submitTask(() -> runRead(read));
+        }
     }
 
     Answer<EventInfo> readEvent(GetEventRequest request) throws InvalidInputException, StatusException {
@@ -83,7 +132,7 @@ public final class ViewReader {
     }
 
     private Reading<EventInfo> buildEvent(long eventId, int unusedSection, long asOfMillis) throws StatusException {
-        CatalogView.EventSummary event = callView(() -> view.findEvent(eventId, asOfMillis))
+        CatalogView.EventSummary event = buildView(budget -> view.findEvent(eventId, asOfMillis, budget))
                 .orElseThrow(() -> createNotFound("event " + eventId));
         return new Reading<>(ViewMessages.convertEvent(event), event.validUntilMs());
     }
@@ -105,7 +154,7 @@ public final class ViewReader {
     }
 
     private Reading<SectionMapInfo> buildSectionMap(long eventId, int section, long asOfMillis) throws StatusException {
-        CatalogView.SectionMap map = callView(() -> view.findSectionMap(eventId, section, asOfMillis))
+        CatalogView.SectionMap map = buildView(budget -> view.findSectionMap(eventId, section, asOfMillis, budget))
                 .orElseThrow(() -> createNotFound("section " + section + " of event " + eventId));
         return new Reading<>(ViewMessages.convertMap(eventId, section, map), map.validUntilMs());
     }
@@ -123,7 +172,7 @@ public final class ViewReader {
         long asOfMillis = startRead(maxStalenessMillis);
         var _ = clock.checkStaleness(asOfMillis, maxStalenessMillis);
         List<CatalogView.CartSummary> carts =
-                callView(() -> view.listCarts(owner, request.getAfter(), limit + 1, asOfMillis));
+                buildView(budget -> view.listCarts(owner, request.getAfter(), limit + 1, asOfMillis, budget));
         CartPage.Builder page = CartPage.newBuilder();
         int itemCount = 0;
         long lastCartId = 0;
@@ -195,6 +244,19 @@ public final class ViewReader {
         return stalenessMillis < maxStalenessMillis
                 ? new Answer<>(entry.content(), entry.asOfMillis(), stalenessMillis)
                 : null;
+    }
+
+    private <T> T buildView(Function<ReadBudget, T> read) throws StatusException {
+        ReadTurn turn = ReadTurn.getCurrentTurn();
+        if (!turn.hasTimeForStaleRead()) {
+            throw new ExpensiveReadException();
+        }
+        long startNanos = System.nanoTime();
+        try {
+            return callView(() -> read.apply(new ReadBudget(maxWork)));
+        } finally {
+            turn.chargeStaleRead(System.nanoTime() - startNanos);
+        }
     }
 
     private static <T> T callView(Supplier<T> read) throws StatusException {

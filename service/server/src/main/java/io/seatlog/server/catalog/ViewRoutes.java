@@ -61,9 +61,9 @@ public final class ViewRoutes {
         GetEventRequest.Builder read =
                 GetEventRequest.newBuilder().setEventId(parseLong("eventId", request.getPathParameter("eventId")));
         copyParameter(request, MAX_STALENESS, read::setMaxStalenessMs);
-        return convertCacheableAnswer(
+        return readCacheableAnswer(
                 request,
-                reader.readEvent(read.build()),
+                views -> views.readEvent(read.build()),
                 read.hasMaxStalenessMs() ? read.getMaxStalenessMs() : reader.getDefaultBound());
     }
 
@@ -72,9 +72,9 @@ public final class ViewRoutes {
                 .setEventId(parseLong("eventId", request.getPathParameter("eventId")))
                 .setSection(parseInteger("section", request.getPathParameter("section")));
         copyParameter(request, MAX_STALENESS, read::setMaxStalenessMs);
-        return convertCacheableAnswer(
+        return readCacheableAnswer(
                 request,
-                reader.readSectionMap(read.build()),
+                views -> views.readSectionMap(read.build()),
                 read.hasMaxStalenessMs() ? read.getMaxStalenessMs() : reader.getDefaultBound());
     }
 
@@ -87,7 +87,9 @@ public final class ViewRoutes {
         if (limit != null) {
             read.setLimit(parseInteger("limit", limit));
         }
-        return convertAnswer(request, reader.listCarts(read.build()));
+        boolean acceptsGzip = request.acceptsGzip();
+        return reader.runRead(
+                views -> views.listCarts(read.build()).encodeBody(acceptsGzip).createResponse());
     }
 
     private static void copyParameter(Request request, String name, LongConsumer setter) throws InvalidInputException {
@@ -97,14 +99,15 @@ public final class ViewRoutes {
         }
     }
 
-    private static CompletableFuture<Response> convertCacheableAnswer(
-            Request request, ViewReader.Answer<?> answer, long maxStalenessMillis) {
-        CachePolicy policy = CachePolicy.selectForStaleRead(answer.stalenessMillis(), maxStalenessMillis);
-        return convertAnswer(request, answer).thenApply(response -> response.withCachePolicy(policy));
-    }
-
-    private static CompletableFuture<Response> convertAnswer(Request request, ViewReader.Answer<?> answer) {
-        return CompletableFuture.completedFuture(
-                answer.encodeBody(request.acceptsGzip()).createResponse());
+    private CompletableFuture<Response> readCacheableAnswer(
+            Request request, ViewReader.Read<ViewReader.Answer<?>> read, long maxStalenessMillis)
+            throws InvalidInputException, StatusException {
+        boolean acceptsGzip = request.acceptsGzip();
+        return reader.runRead(views -> {
+            ViewReader.Answer<?> answer = read.readAnswer(views);
+            return answer.encodeBody(acceptsGzip)
+                    .createResponse()
+                    .withCachePolicy(CachePolicy.selectForStaleRead(answer.stalenessMillis(), maxStalenessMillis));
+        });
     }
 }

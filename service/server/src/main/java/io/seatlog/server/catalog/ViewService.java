@@ -1,7 +1,6 @@
 package io.seatlog.server.catalog;
 
 import static io.seatlog.server.grpc.UnaryCalls.answerCall;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.CartPage;
@@ -38,34 +37,40 @@ public final class ViewService extends CatalogViewsGrpc.CatalogViewsImplBase {
 
     @Override
     public void getEvent(GetEventRequest request, StreamObserver<EventInfo> observer) {
-        answerCall(observer, () -> {
-            ViewReader.Answer<EventInfo> answer = reader.readEvent(request);
-            return completedFuture(answer.content().getMessage().toBuilder()
-                    .setAsOfMs(answer.asOfMillis())
-                    .setStalenessMs(answer.stalenessMillis())
-                    .build());
-        });
+        answerCall(
+                observer,
+                () -> reader.runRead(views -> {
+                    ViewReader.Answer<EventInfo> answer = views.readEvent(request);
+                    return answer.content().getMessage().toBuilder()
+                            .setAsOfMs(answer.asOfMillis())
+                            .setStalenessMs(answer.stalenessMillis())
+                            .build();
+                }));
     }
 
     @Override
     public void getSectionMap(GetSectionMapRequest request, StreamObserver<SectionMapInfo> observer) {
-        answerCall(observer, () -> {
-            ViewReader.Answer<SectionMapInfo> answer = reader.readSectionMap(request);
-            return completedFuture(answer.content().getMessage().toBuilder()
-                    .setAsOfMs(answer.asOfMillis())
-                    .setStalenessMs(answer.stalenessMillis())
-                    .build());
-        });
+        answerCall(
+                observer,
+                () -> reader.runRead(views -> {
+                    ViewReader.Answer<SectionMapInfo> answer = views.readSectionMap(request);
+                    return answer.content().getMessage().toBuilder()
+                            .setAsOfMs(answer.asOfMillis())
+                            .setStalenessMs(answer.stalenessMillis())
+                            .build();
+                }));
     }
 
     @Override
     public void listCarts(ListCartsRequest request, StreamObserver<CartPage> observer) {
-        answerCall(observer, () -> {
-            ViewReader.Answer<CartPage> answer = reader.listCarts(request);
-            return completedFuture(answer.content().getMessage().toBuilder()
-                    .setAsOfMs(answer.asOfMillis())
-                    .setStalenessMs(answer.stalenessMillis())
-                    .build());
-        });
+        answerCall(
+                observer,
+                () -> reader.runRead(views -> {
+                    ViewReader.Answer<CartPage> answer = views.listCarts(request);
+                    return answer.content().getMessage().toBuilder()
+                            .setAsOfMs(answer.asOfMillis())
+                            .setStalenessMs(answer.stalenessMillis())
+                            .build();
+                }));
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.grpc.StatusException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.seatlog.catalog.ExpensiveReadException;
 import io.seatlog.server.http.CachePolicy;
 import io.seatlog.server.http.RepeatedRequest;
 import io.seatlog.server.http.Shortcut;
@@ -39,9 +40,14 @@ final class ViewShortcut implements Shortcut {
         if (!request.isAtEnd() || section > Integer.MAX_VALUE) {
             return null;
         }
-        ViewReader.Answer<?> answer = hasSection
-                ? reader.readSectionMap(eventId, (int) section, maxStalenessMillis)
-                : reader.readEvent(eventId, maxStalenessMillis);
+        ViewReader.Answer<?> answer;
+        try {
+            answer = hasSection
+                    ? reader.readSectionMap(eventId, (int) section, maxStalenessMillis)
+                    : reader.readEvent(eventId, maxStalenessMillis);
+        } catch (ExpensiveReadException _) {
+            return null;
+        }
         ViewBody body = answer.encodeBody(request.acceptsGzip());
         CachePolicy policy = CachePolicy.selectForStaleRead(answer.stalenessMillis(), maxStalenessMillis);
         if (request.hasEntityTag(body.json().entityTag())) {

@@ -19,6 +19,11 @@ public final class ReadTurn {
     /** A turn with fewer calls is long because of a pause, not because of the load. */
     private static final int MIN_CALL_COUNT = 256;
 
+    /** {@link #MIN_CALL_COUNT} shorter reads delay a turn little. */
+    private static final long MIN_SLOW_READ_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    private static final long MAX_SLOW_READS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private static final FastThreadLocal<ReadTurn> CURRENT = new FastThreadLocal<>() {
         @Override
         protected ReadTurn initialValue() {
@@ -29,6 +34,7 @@ public final class ReadTurn {
     private boolean isRunning;
     private long startNanos;
     private int callCount;
+    private long slowReadsNanos;
     private long sheddingEndNanos = System.nanoTime();
 
     private ReadTurn() {}
@@ -41,9 +47,20 @@ public final class ReadTurn {
         if (!isRunning) {
             isRunning = true;
             callCount = 0;
+            slowReadsNanos = 0;
             startNanos = System.nanoTime();
             loop.execute(() -> isRunning = false);
         }
+    }
+
+    /** Counts the time that building the answer of a stale read has taken. */
+    public void chargeStaleRead(long durationNanos) {
+        slowReadsNanos += durationNanos < MIN_SLOW_READ_NANOS ? 0 : durationNanos;
+    }
+
+    /** Returns false if another thread must build the answers of this turn's remaining stale reads. */
+    public boolean hasTimeForStaleRead() {
+        return !isRunning || slowReadsNanos < MAX_SLOW_READS_NANOS;
     }
 
     /** Counts a unary call, an HTTP request or a batch of a stream, and returns false if it has to be refused. */

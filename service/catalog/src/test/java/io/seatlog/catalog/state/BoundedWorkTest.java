@@ -1,0 +1,141 @@
+package io.seatlog.catalog.state;
+
+import static io.seatlog.catalog.CatalogStatus.CART_EXISTS;
+import static io.seatlog.catalog.CatalogStatus.OK;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seatlog.catalog.CatalogCommand.ArchiveEvent;
+import io.seatlog.catalog.CatalogCommand.CreateEvent;
+import io.seatlog.catalog.CatalogCommand.Hold;
+import io.seatlog.catalog.CatalogCommand.ReadEvent;
+import io.seatlog.catalog.CatalogView.CartSummary;
+import io.seatlog.catalog.CatalogView.EventSummary;
+import io.seatlog.catalog.ExpensiveReadException;
+import io.seatlog.catalog.Item;
+import io.seatlog.catalog.ReadBudget;
+import io.seatlog.catalog.Section;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No command, read or step of the cleanup does work in proportion to the carts that clients have accumulated. */
+class BoundedWorkTest extends CatalogDriver {
+    private static final int CART_COUNT = 60_000;
+
+    BoundedWorkTest() {
+        super(1_000_000);
+        expect(OK, new CreateEvent(1, List.of(Section.createSeated(CART_COUNT, 50))));
+    }
+
+    private void holdAllSeats() {
+        for (int cartId = 1; cartId <= CART_COUNT; cartId++) {
+            expect(OK, createHold(cartId, cartId, bestSeats(1, 1)));
+        }
+    }
+
+    /** Decoding a cart for each of its events took 3 µs each time. */
+    @Test
+    void anExpiryFreesTheSeatsWithoutLoadingTheCart() {
+        var tables = new CatalogTables(1_000, () -> {});
+        Occupancy occupancy = new Lane(tables, 0, () -> {}).occupancy;
+        Event event = tables.events.getOrCreateEvent(1);
+        tables.events.setLayout(event, List.of(Section.createSeated(40, 10), Section.createSeated(40, 10)));
+        var unstoredCart = new Cart();
+        unstoredCart.startHold(1, 1, nowMs, nowMs + TTL_MS, 0);
+        for (int offset : new int[] {0, 38, 39, 40}) {
+            long item = PackedItem.packItem(event.getSlot(), offset, 1, 0);
+            unstoredCart.items[unstoredCart.itemCount++] = item;
+            event.getSeats().changeItem(item, false, true);
+        }
+        occupancy.addCart(event, unstoredCart);
+        assertThat(HoldTable.getSize(event.holds)).as("runs").isEqualTo(3);
+        occupancy.advanceTime(event, nowMs + TTL_MS);
+        assertThat(event.getSeats().isRangeFree(0, 0, 80)).isTrue();
+        assertThat(event.getCartCount()).isZero();
+    }
+
+    @Test
+    void theCleanupReclaimsAnIdleEventInStepsAndReadsThenScanNothing() {
+        holdAllSeats();
+        catalog.onWatermarkAdvanced(nowMs * 1000);
+        nowMs += TTL_MS - 1;
+        catalog.onWatermarkAdvanced(nowMs * 1000);
+        nowMs++;
+        assertThatThrownBy(() -> catalog.findSectionMap(1, 0, nowMs, new ReadBudget(1_000)))
+                .isInstanceOf(ExpensiveReadException.class);
+        int stepCount = 0;
+        for (; stepCount < 1_000 && !isSummaryFree(); stepCount++) {
+            assertThat(getCounts(1, 0)).containsExactly(CART_COUNT, 0, 0, 0);
+            catalog.onWatermarkAdvanced(++nowMs * 1000);
+        }
+        assertThat(stepCount).isBetween(CART_COUNT / 8 / HoldReclaimer.BLOCKS_PER_MILLI, 100);
+        assertThat(executeOnCart(createHold(CART_COUNT + 1, 1, bestSeats(1, 50)))
+                        .items())
+                .containsExactly(namedSeats(1, 0, 50));
+    }
+
+    private boolean isSummaryFree() {
+        try {
+            EventSummary summary =
+                    catalog.findEvent(1, nowMs, new ReadBudget(0)).orElseThrow();
+            return summary.sections().getFirst().heldCount() == 0;
+        } catch (ExpensiveReadException _) {
+            return false;
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cartsThatAreDueAtOnceAreDroppedInSteps(boolean isRestored) {
+        holdAllSeats();
+        catalog.onWatermarkAdvanced(nowMs * 1000);
+        nowMs += TTL_MS + Cart.GRACE_MS + 1_000;
+        expect(OK, new ReadEvent(1));
+        if (isRestored) {
+            catalog.restoreSnapshot(catalog.captureSnapshot());
+        }
+        nowMs += 1_000;
+        for (int stepCount = 0; stepCount < 20; stepCount++) {
+            int cartCount = catalog.getTotals().cartCount();
+            nowMs += 100;
+            catalog.onWatermarkAdvanced(nowMs * 1000);
+            assertThat(cartCount - catalog.getTotals().cartCount()).isLessThan(20_000);
+        }
+        assertThat(catalog.getTotals().cartCount()).isZero();
+    }
+
+    @Test
+    void anExpiredCartStaysUntilItsNotAfterTimeAndIsThenDroppedWithoutTheSweep() {
+        for (int cartId = 1; cartId <= 20_000; cartId++) {
+            buyCart(cartId, cartId, bestSeats(1, 1));
+        }
+        var hold = new Hold(20_001, 1, TTL_MS, "", nowMs + 200_000, List.of(bestSeats(1, 1)));
+        expect(OK, hold);
+        nowMs += TTL_MS;
+        expect(OK, new ReadEvent(1));
+        nowMs += 100_000;
+        catalog.onWatermarkAdvanced(nowMs * 1000);
+        expect(CART_EXISTS, hold);
+        nowMs += 100_000;
+        catalog.onWatermarkAdvanced(nowMs * 1000);
+        assertThat(catalog.getTotals().cartCount()).isEqualTo(20_000);
+    }
+
+    @Test
+    void aListChargesTheCartsThatItSkips() {
+        expect(OK, new CreateEvent(2, List.of(Section.createGeneral(10))));
+        for (int cartId = 1; cartId <= 5_000; cartId++) {
+            buyCart(cartId, 42, bestSeats(1, 1));
+        }
+        buyCart(5_001, 42, Item.ofCount(2, 0, 1));
+        assertThat(catalog.listCarts(42, 0, 100, nowMs, new ReadBudget(200))).hasSize(100);
+        expect(OK, new ArchiveEvent(1, 0));
+        assertThatThrownBy(() -> catalog.listCarts(42, 0, 100, nowMs, new ReadBudget(4_000)))
+                .isInstanceOf(ExpensiveReadException.class);
+        assertThat(catalog.listCarts(42, 0, 100, nowMs))
+                .extracting(CartSummary::cartId)
+                .containsExactly(5_001L);
+    }
+}
