@@ -21,13 +21,13 @@ public interface CommandLog {
         return Long.MAX_VALUE;
     }
 
-    /** Returns the cluster's Unix time, or that of the local clock while it is unknown. */
-    default long readClusterMillis() {
+    /** Returns the cluster's Unix time, or {@code localMillis} while it is unknown. */
+    default long readClusterMillis(long localMillis) {
         Map<Metric, Long> metrics = getStatus().metrics();
         long watermarkMicros = metrics.getOrDefault(Metric.EXECUTED_WATERMARK_MICROS, 0L);
         // Both are 0 until the executor has first reported.
         return watermarkMicros == 0
-                ? System.currentTimeMillis()
+                ? localMillis
                 : (watermarkMicros + metrics.getOrDefault(Metric.EXECUTION_LAG_MICROS, 0L)) / 1000;
     }
 

@@ -169,7 +169,7 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
     }
 
     @Override
-    public long readClusterMillis() {
+    public long readClusterMillis(long localMillis) {
         return clock.readVoterMillis();
     }
 

@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -26,7 +25,6 @@ import java.util.stream.Gatherers;
  */
 public record EpochAdmin(ClientCredentials credentials, Duration queryTimeout) {
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(12);
-    static final Set<String> SERVING_STATES = Set.of("SERVING", "OVERLOADED");
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     /** Asks the replicas in {@code config}, and then those that they name. */
@@ -83,13 +81,8 @@ public record EpochAdmin(ClientCredentials credentials, Duration queryTimeout) {
 
     /** Returns whether f+1 members have started {@code successor} with its state in time. No lost disk can then make the earlier epoch necessary again. */
     public boolean waitUntilStarted(EpochView view, Epoch successor, Duration timeout) throws InterruptedException {
-        return waitForMembers(view, successor, successor.getF() + 1, status -> hasStarted(status, successor), timeout);
-    }
-
-    /** Release 0.5.0 does not report whether it has the state, but serves only with it. */
-    static boolean hasStarted(EpochStatus status, Epoch epoch) {
-        return status.getEpoch().getNumber() >= epoch.getNumber()
-                && (status.hasHasState() ? status.getHasState() : SERVING_STATES.contains(status.getState()));
+        return waitForMembers(
+                view, successor, successor.getF() + 1, status -> EpochView.hasStarted(status, successor), timeout);
     }
 
     /** Returns whether f+1 members have had the change feed of all earlier epochs in time. Removed members' disks are then no longer needed. */
@@ -99,7 +92,7 @@ public record EpochAdmin(ClientCredentials credentials, Duration queryTimeout) {
                 view,
                 successor,
                 successor.getF() + 1,
-                status -> hasStarted(status, successor)
+                status -> EpochView.hasStarted(status, successor)
                         && status.getHistoryMicros() >= status.getEpoch().getStartMicros(),
                 timeout);
     }

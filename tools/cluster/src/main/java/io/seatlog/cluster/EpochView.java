@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  * @param answers by member ID
  */
 public record EpochView(Epoch epoch, ClusterConfig config, Map<Integer, Answer> answers) {
+    static final Set<String> SERVING_STATES = Set.of("SERVING", "OVERLOADED");
 
     /** @param failure OK if {@code status} is the member's answer */
     public record Answer(EpochStatus status, Status failure) {}
@@ -69,15 +71,14 @@ public record EpochView(Epoch epoch, ClusterConfig config, Map<Integer, Answer> 
 
     /** Whether a replica has executed beyond the start of {@link #epoch}, which takes a quorum of its members. */
     public boolean hasStarted() {
-        return answers.values().stream().anyMatch(answer -> EpochAdmin.hasStarted(answer.status, epoch));
+        return answers.values().stream().anyMatch(answer -> hasStarted(answer.status, epoch));
     }
 
     /** Returns the IDs of the members that serve commands in {@link #epoch}. */
     List<Integer> listServingIds() {
         return getReplicas().keySet().stream()
                 .filter(id -> getAnswer(id).status.getEpoch().getNumber() == epoch.getNumber()
-                        && EpochAdmin.SERVING_STATES.contains(
-                                getAnswer(id).status.getState()))
+                        && SERVING_STATES.contains(getAnswer(id).status.getState()))
                 .toList();
     }
 
@@ -205,5 +206,11 @@ public record EpochView(Epoch epoch, ClusterConfig config, Map<Integer, Answer> 
                 .setGrpcPort(replica.grpcPort())
                 .setHttpPort(replica.httpPort())
                 .build();
+    }
+
+    /** Release 0.5.0 does not report whether it has the state, but serves only with it. */
+    static boolean hasStarted(EpochStatus status, Epoch epoch) {
+        return status.getEpoch().getNumber() >= epoch.getNumber()
+                && (status.hasHasState() ? status.getHasState() : SERVING_STATES.contains(status.getState()));
     }
 }

@@ -29,7 +29,7 @@ class EpochAdminTest {
             status.setHasState(hasState);
         }
 
-        assertThat(EpochAdmin.hasStarted(
+        assertThat(EpochView.hasStarted(
                         status.build(), Epoch.newBuilder().setNumber(2).build()))
                 .isEqualTo(expected);
     }

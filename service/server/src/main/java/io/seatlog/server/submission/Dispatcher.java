@@ -163,7 +163,7 @@ public final class Dispatcher implements BatchSubmitter {
         if (clusterTimeMillis == 0 || callbacks.isEmpty()) { // Once per batch.
             // The local clock may be wrong by more than the retry window, which would expire the request ID of every
             // read.
-            clusterTimeMillis = log.readClusterMillis();
+            clusterTimeMillis = log.readClusterMillis(System.currentTimeMillis());
         }
         UUID requestId = RequestIds.createRequestId(clusterTimeMillis, random);
         requestEncoder.addCommand(requests, requestId.getMostSignificantBits(), requestId.getLeastSignificantBits());
@@ -188,7 +188,8 @@ public final class Dispatcher implements BatchSubmitter {
     private boolean isOlderThanDeadline(UUID requestId) {
         long deadlineMillis = io.seatlog.command.Command.decodeRequestMillis(requestId.getMostSignificantBits())
                 + REQUEST_DEADLINE_MILLIS;
-        return deadlineMillis < System.currentTimeMillis() && deadlineMillis < log.readClusterMillis();
+        long localMillis = System.currentTimeMillis();
+        return deadlineMillis < localMillis && deadlineMillis < log.readClusterMillis(localMillis);
     }
 
     private void selectBatch(boolean isRetry) {
