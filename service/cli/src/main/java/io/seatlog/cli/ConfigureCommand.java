@@ -71,6 +71,7 @@ final class ConfigureCommand implements Callable<Integer> {
                 Wrote %s and %s/.
                 Every machine needs cluster.toml, security/ca.pem and security/client-token.
                 Replica NAME also needs security/NAME.pem and security/NAME-key.pem. None needs security/ca-key.pem.
+                After 'token add', every replica and reader also needs security/tokens.
                 On each replica's machine, run 'init' once and then 'server':
                   seatlog init   --config cluster.toml --name NAME --data-dir DIRECTORY%s
                   seatlog server --config cluster.toml --name NAME --data-dir DIRECTORY

@@ -12,18 +12,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** Checks the command lines, the sample files and the source excerpts of the documentation. */
 @Timeout(180)
 class DocumentedCommandsTest {
     private static final Pattern COMMAND_LINE =
             Pattern.compile("(?m)(?:^|\\$ |-u seatlog )(?:bin/)?seatlog +([^#|;&>\n]+)");
+
+    private static final Pattern INLINE_INSTRUCTION = Pattern.compile("`seatlog ([^`]+ --wait [^`]+)`");
 
     @TempDir
     Path directory;
@@ -77,6 +82,50 @@ class DocumentedCommandsTest {
             assertThatCode(() -> SeatlogCommand.createCommandLine(arguments).parseArgs(arguments))
                     .as(commandLine)
                     .doesNotThrowAnyException();
+        }
+    }
+
+    /** These pages never set SEATLOG_CONFIG. */
+    @ParameterizedTest
+    @ValueSource(strings = {"deployment.md", "membership.md", "operations.md"})
+    void runbookCommandsNameTheirCluster(String page) throws IOException {
+        String text = Files.readString(Manual.ROOT.resolve("docs").resolve(page));
+        Stream.concat(
+                        COMMAND_LINE
+                                .matcher(String.join("", Manual.readBlocks(page, "sh|console")))
+                                .results(),
+                        INLINE_INSTRUCTION.matcher(text).results())
+                .map(match -> splitWords(match.group(1)))
+                .forEach(words -> {
+                    CommandLine command = SeatlogCommand.createCommandLine(words.toArray(String[]::new));
+                    for (String word : words) {
+                        command = command.getSubcommands().getOrDefault(word, command);
+                    }
+                    if (command.getCommandSpec().findOption("--config") != null) {
+                        assertThat(words).contains("--config");
+                    }
+                });
+    }
+
+    @Test
+    void credentialCommandsRunAsWritten() throws Exception {
+        TestDeployment.createWithTls(directory).close();
+        String launcher = "seatlog() { '%s/bin/java' -cp \"$TEST_CLASS_PATH\" %s \"$@\"; }\n"
+                .formatted(System.getProperty("java.home"), SeatlogCommand.class.getName());
+
+        String output = Programs.runScript(
+                directory,
+                Map.of("TEST_CLASS_PATH", System.getProperty("java.class.path")),
+                launcher + String.join("", Manual.readTestedBlocks("deployment.md", "sh")));
+
+        assertThat(output).contains("checkout");
+        assertThat(directory.resolve("renewed/ca.pem")).isRegularFile();
+        String fileTable = Files.readString(Manual.ROOT.resolve("docs/deployment.md"));
+        try (Stream<Path> files = Files.list(directory.resolve("security"))) {
+            assertThat(files.map(file -> file.getFileName().toString().replaceFirst("sydney|tokyo|frankfurt", "NAME")))
+                    .contains("tokens")
+                    .filteredOn(name -> !name.endsWith(".lock"))
+                    .allMatch(name -> fileTable.matches("(?s).*\n\\|[^|]*`security/" + name + "`.*"));
         }
     }
 
