@@ -616,7 +616,7 @@ components:
         requestId: {$ref: "#/components/schemas/RequestId"}
         operation: {enum: [hold, extend, release, purchase, refund]}
         seats: {type: array, minItems: 1, maxItems: 64, uniqueItems: true, items: {type: integer}}
-        owner: {type: integer, format: int64}
+        owner: {$ref: "#/components/schemas/Id"}
         ttlMs: {type: integer, minimum: 1, maximum: 86400000}
     SeatResult:
       type: object
@@ -633,7 +633,7 @@ components:
       properties:
         seat: {type: integer}
         state: {enum: [FREE, HELD, SOLD]}
-        owner: {type: integer, format: int64}
+        owner: {$ref: "#/components/schemas/Id"}
         expiresAtMs: {$ref: "#/components/schemas/TimeMs"}
     CartItem:
       description: Without firstSeat, the best available run or general admission. Only block and unblock may omit the event.
