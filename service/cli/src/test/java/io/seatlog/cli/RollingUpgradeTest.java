@@ -54,14 +54,14 @@ class RollingUpgradeTest {
 
             assertThatIOException()
                     .isThrownBy(() -> cluster.applyFault(Fault.of(Fault.Action.DOWNGRADE, "tokyo")))
-                    .withMessageContaining("epoch 2 has the cluster version 2, but this binary supports at most 1");
+                    .withMessageContaining("epoch 2 has the cluster version 3, but this binary supports at most 2");
             cluster.applyFault(Fault.of(Fault.Action.UPGRADE, "tokyo"));
             for (String name : cluster.getConfig().getReplicaNames()) {
                 int earlierSeat = 1 + cluster.getConfig().getReplicaIndex(name);
                 requireSuccess(runCommand("refund", earlierSeat, "--owner", 42, "--replica", name, "--timeout", "60s"));
                 assertThat(runCommand("refund", 4, "--owner", 42, "--replica", name, "--timeout", "60s")
                                 .output())
-                        .as("version 2 stores the time of a purchase, and delays its refund")
+                        .as("version 3 stores the time of a purchase, and delays its refund")
                         .contains("SEAT_UNAVAILABLE");
                 assertThat(cluster.getLogFile(name)).content().doesNotContain("results differ", "is damaged");
             }
@@ -89,10 +89,10 @@ class RollingUpgradeTest {
             assertThat(listSoldSeats(cluster, reader)).containsExactly(1, 2, 3);
 
             // This process runs the first build.
-            Path backup = directory.resolve("version-2.backup");
+            Path backup = directory.resolve("version-3.backup");
             requireSuccess(runCommand("backup", backup));
             assertThat(CliResult.runCommand("export-backup", backup).errors())
-                    .contains("the backup has the cluster version 2, but this binary supports at most 1");
+                    .contains("the backup has the cluster version 3, but this binary supports at most 2");
         }
     }
 
