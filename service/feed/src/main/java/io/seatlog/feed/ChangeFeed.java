@@ -30,6 +30,8 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(2);
     /** An idle feed trails by a few seconds. */
     private static final long MAX_WRITE_LAG_MICROS = 10_000_000;
+    /** Exceeds the time from a query for a change of members until the feed has its new peers. */
+    private static final Duration REMOVAL_DURATION = Duration.ofSeconds(20);
 
     /** @param hasFailedCommands whether {@code block} also has the failed commands of its range */
     public record Changes(ChangeBlock block, boolean hasFailedCommands) {}
@@ -39,6 +41,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     private final SequencerThread sequencer;
     private final CompleteTimes completeTimes;
     private final LogDiskMonitor logDisk;
+    private final DisputeMarker disputeMarker;
     private final FeedWriter writer;
     private final FeedReplicator replicator;
     private final AtomicBoolean isStarted = new AtomicBoolean();
@@ -52,6 +55,10 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     private volatile long firstHeadMicros;
     private volatile long executedMicros;
     private volatile long borrowedBytes;
+    /** The replica may have given up its log through this rank. */
+    private volatile long releasedMicros;
+
+    private long removalEndNanos = System.nanoTime();
     /** Only for the sequencer's thread. */
     private boolean discardsBlocks;
     /** Only for the executor's thread. */
@@ -65,13 +72,15 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         completeTimes = changeSequencer.getCompleteTimes();
         sequencer = new SequencerThread(changeSequencer, this::waitForCapacity);
         logDisk = new LogDiskMonitor(options);
-        writer = new FeedWriter(options, recent, logDisk);
+        disputeMarker = new DisputeMarker(options);
+        writer = new FeedWriter(options, recent, logDisk, disputeMarker);
         replicator = new FeedReplicator(recent, writer, () -> logDisk.updateLevel(isLogStalled()));
     }
 
     /** Idempotent. */
     public void startFeed() {
         if (!isStarted.get() && isStarted.compareAndSet(false, true)) {
+            disputeMarker.loadMarker();
             sequencer.startThread();
             writer.startThread();
             replicator.startThreads();
@@ -83,8 +92,25 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
      *
      * @param copyCount f+1: a range that this many peers have durably need not wait for this replica's disk
      */
-    public void setPeers(List<FeedPeer> peers, int copyCount) {
+    public synchronized void setPeers(List<FeedPeer> peers, int copyCount) {
         replicator.setPeers(peers, copyCount);
+        recent.resetDurableRank(releasedMicros);
+    }
+
+    /**
+     * Precedes {@link #getCompleteThroughMicros} if peers may leave on the strength of that answer. The last seconds, which the
+     * disk may lack, then stay in the log until the disk has them. Does not block.
+     */
+    public synchronized void prepareRemoval() {
+        if (getCompleteThroughMicros() >= recent.getHeadMicros() - MAX_WRITE_LAG_MICROS) {
+            removalEndNanos = System.nanoTime() + REMOVAL_DURATION.toNanos();
+            recent.resetDurableRank(releasedMicros);
+        }
+    }
+
+    /** Call it periodically, after {@link #startFeed}. It may write a file in the data directory. */
+    public void setDisputed(boolean isDisputed) {
+        disputeMarker.setDisputed(isDisputed);
     }
 
     /** @param listener runs on the sequencer's thread whenever there is more to read, and must not block */
@@ -145,10 +171,13 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     /** For a peer's snapshot, it copies the changes that fewer than f+1 peers have. */
     @Override
     public boolean requestDurability(long watermarkMicros) {
-        if (canGiveUpLog(watermarkMicros)) {
+        startFeed();
+        if (releaseLog(watermarkMicros)) {
             return true;
         }
-        startFeed();
+        if (executedMicros == 0) {
+            writer.markNoCheckpoint();
+        }
         writer.requestWrite(watermarkMicros);
         if (watermarkMicros > executedMicros) {
             replicator.raiseNeededRank(watermarkMicros);
@@ -157,7 +186,13 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         return false;
     }
 
-    private boolean canGiveUpLog(long watermarkMicros) {
+    private synchronized boolean releaseLog(long watermarkMicros) {
+        boolean isReleased = canGiveUpLog(watermarkMicros);
+        releasedMicros = isReleased ? Math.max(releasedMicros, watermarkMicros) : releasedMicros;
+        return isReleased;
+    }
+
+    private synchronized boolean canGiveUpLog(long watermarkMicros) {
         long durableMicros = getDurableMicros();
         if (durableMicros >= watermarkMicros || durableMicros < executedMicros) {
             return durableMicros >= watermarkMicros;
@@ -203,7 +238,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     }
 
     /** Returns the rank through which the replica needs its log no longer. */
-    public long getDurableMicros() {
+    public synchronized long getDurableMicros() {
         long knownMicros = recent.getDurableMicros();
         Range<Long> next = findDurableRanges().rangeContaining(knownMicros + 1);
         recent.raiseDurableRank(next == null ? knownMicros : next.upperEndpoint());
@@ -211,7 +246,10 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     }
 
     private RangeSet<Long> findDurableRanges() {
-        RangeSet<Long> ranges = TreeRangeSet.create(replicator.getReplicatedRanges());
+        RangeSet<Long> ranges = TreeRangeSet.create();
+        if (System.nanoTime() - removalEndNanos >= 0 && !disputeMarker.needsRewrite()) {
+            ranges.addAll(replicator.getReplicatedRanges());
+        }
         FeedStore store = writer.getStore();
         if (store != null) {
             ranges.addAll(store.getSegmentMap().getCoverage());
@@ -417,7 +455,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
 
     /**
      * Returns the rank through which this disk has every successful change that is retained and not known to be lost, or 0
-     * while it has another gap. Does not block.
+     * while it has another gap, or lacks changes for which the log was given up. Does not block.
      */
     public long getCompleteThroughMicros() {
         FeedStore store = writer.getStore();
@@ -431,8 +469,9 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         Range<Long> unwritten = coverage.complement()
                 .subRangeSet(Range.greaterThan(Math.max(recent.getFloorMicros(), bounds.startMicros())))
                 .span();
-        return bounds.lostRanges().enclosesAll(replicator.findGaps(store))
-                ? Math.min(throughMicros, unwritten.lowerEndpoint())
+        long completeMicros = Math.min(throughMicros, unwritten.lowerEndpoint());
+        return completeMicros >= releasedMicros && bounds.lostRanges().enclosesAll(replicator.findGaps(store))
+                ? completeMicros
                 : 0;
     }
 

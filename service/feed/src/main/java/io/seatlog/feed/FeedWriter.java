@@ -1,5 +1,8 @@
 package io.seatlog.feed;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,18 +33,22 @@ final class FeedWriter {
     private final FeedOptions options;
     private final RecentChanges recent;
     private final LogDiskMonitor logDisk;
+    private final DisputeMarker disputeMarker;
     private final StepTimer timer = new StepTimer();
     private final AtomicLong requestedMicros = new AtomicLong();
     private final Thread thread =
             Thread.ofPlatform().daemon().name("feed-writer").unstarted(this::runSteps);
     private @Nullable SegmentAppender appender;
+    private RangeSet<Long> disputedRanges = ImmutableRangeSet.of();
     private volatile long writtenMicros;
     private volatile long progressNanos;
     private volatile @Nullable FeedStore store;
     private volatile @Nullable String failure;
     private volatile boolean hasDiverged;
+    private volatile boolean hasNoCheckpoint;
 
-    FeedWriter(FeedOptions options, RecentChanges recent, LogDiskMonitor logDisk) {
+    FeedWriter(FeedOptions options, RecentChanges recent, LogDiskMonitor logDisk, DisputeMarker disputeMarker) {
+        this.disputeMarker = disputeMarker;
         this.logDisk = logDisk;
         this.options = options;
         this.recent = recent;
@@ -82,6 +89,11 @@ final class FeedWriter {
         }
     }
 
+    /** The replica has nothing to replay, and needs a peer's snapshot. */
+    void markNoCheckpoint() {
+        hasNoCheckpoint = true;
+    }
+
     void markDiverged() {
         hasDiverged = true;
     }
@@ -103,10 +115,13 @@ final class FeedWriter {
 
     private void runStep(boolean isLast) {
         try {
-            FeedStore openStore = store != null ? store : new FeedStore(options);
+            if (disputeMarker.needsRewrite() && recent.getHeadMicros() == 0 && !hasNoCheckpoint) {
+                // The checkpoint's rank is not known yet.
+                return;
+            }
+            FeedStore openStore = store != null ? store : openStore();
             store = openStore;
             if (appender == null) {
-                openStore.getSegmentMap().enableReadTimeout();
                 appender = new SegmentAppender(openStore);
             }
             if (hasDiverged) {
@@ -121,6 +136,9 @@ final class FeedWriter {
                 writeBlocks(appender, headMicros);
                 applyRetention(openStore);
             }
+            if (disputeMarker.needsRewrite() && areDisputedRangesReplaced(openStore)) {
+                disputeMarker.finishRewrite();
+            }
             openStore.saveBounds();
             openStore.checkFreeSpace();
             if (failure != null && recent.getHeadMicros() - writtenMicros < IDLE_BLOCK_MICROS) {
@@ -130,6 +148,25 @@ final class FeedWriter {
         } catch (IOException | RuntimeException exception) {
             recordFailure(exception);
         }
+    }
+
+    private FeedStore openStore() throws IOException {
+        var newStore = new FeedStore(options);
+        newStore.getSegmentMap().enableReadTimeout();
+        if (disputeMarker.needsRewrite()) {
+            // No change is durable before the store is open, so the floor of the memory is still the checkpoint's rank.
+            disputedRanges = newStore.getSegmentMap().removeRanksAfter(recent.getFloorMicros());
+        }
+        return newStore;
+    }
+
+    private boolean areDisputedRangesReplaced(FeedStore openStore) {
+        HistoryBounds bounds = openStore.getBounds();
+        return openStore
+                .getSegmentMap()
+                .getCoverage()
+                .union(bounds.lostRanges())
+                .enclosesAll(disputedRanges.subRangeSet(Range.greaterThan(bounds.startMicros())));
     }
 
     private void applyRetention(FeedStore openStore) throws IOException {

@@ -1,5 +1,6 @@
 package io.seatlog.feed;
 
+import com.google.common.primitives.Longs;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -77,6 +78,11 @@ final class RecentChanges {
     /** Allows the eviction of the changes through {@code rankMicros}. */
     synchronized void raiseDurableRank(long rankMicros) {
         durableMicros = Math.max(durableMicros, rankMicros);
+    }
+
+    /** Forgets the peers' copies after {@code releasedMicros}, as far as the changes are still in memory. */
+    synchronized void resetDurableRank(long releasedMicros) {
+        durableMicros = Math.min(durableMicros, Longs.max(releasedMicros, floorMicros, writtenMicros));
     }
 
     synchronized long getDurableMicros() {

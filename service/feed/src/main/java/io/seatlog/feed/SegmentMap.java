@@ -64,6 +64,13 @@ public final class SegmentMap {
         listParts(unreadableRanges, segment.getRange(), segment).forEach(unreadableRanges::remove);
     }
 
+    /** Returns the ranks that were covered. */
+    synchronized RangeSet<Long> removeRanksAfter(long rankMicros) {
+        RangeSet<Long> ranges = ImmutableRangeSet.copyOf(coverage.subRangeSet(Range.greaterThan(rankMicros)));
+        uncoverRange(Range.greaterThan(rankMicros));
+        return ranges;
+    }
+
     private void uncoverRange(Range<Long> range) {
         segmentsByRange.remove(range);
         coverage.remove(range);

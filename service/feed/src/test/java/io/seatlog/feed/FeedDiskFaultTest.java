@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.seatlog.feed.TestCommands.TestCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -241,6 +242,86 @@ class FeedDiskFaultTest {
             replica.feed.setPeers(List.of(peer), 2);
             Thread.sleep(600);
             assertThat(replica.feed.requestDurability(10 * SECOND)).isFalse();
+        }
+    }
+
+    @Test
+    void feedIsIncompleteOnceItsLogIsFreedForChangesThatOnlyAPeerHas() throws Exception {
+        try (TestFeed replica = startFaultyFeed("a");
+                var peer = new TestFeed(directory.resolve("b"))) {
+            peer.writeSeconds(1, 12);
+            replica.writeSeconds(1, 10);
+            disk.isReadOnly = true;
+            replica.executeSeconds(11, 12);
+            replica.feed.setPeers(List.of(peer), 1);
+            waitUntil(() -> replica.feed.requestDurability(12 * SECOND));
+            assertThat(replica.feed.getCompleteThroughMicros()).isZero();
+        }
+    }
+
+    @Test
+    void feedThatHasAgreedToARemovalNoLongerCountsOnItsPeers() throws Exception {
+        try (TestFeed replica = startFaultyFeed("a");
+                var peer = new TestFeed(directory.resolve("b"))) {
+            peer.writeSeconds(1, 12);
+            replica.writeSeconds(1, 10);
+            disk.isReadOnly = true;
+            replica.executeSeconds(11, 12);
+            replica.feed.setPeers(List.of(peer), 1);
+            waitUntil(() -> replica.feed.getDurableMicros() >= 12 * SECOND);
+
+            replica.feed.prepareRemoval();
+            assertThat(replica.feed.getCompleteThroughMicros()).isGreaterThanOrEqualTo(10 * SECOND);
+            assertThat(replica.feed.requestDurability(12 * SECOND)).isFalse();
+        }
+    }
+
+    @Test
+    void logOutlastsADisputeUntilTheReplayHasReplacedItsResults() throws Exception {
+        try (TestFeed replica = startFaultyFeed("a")) {
+            replica.executeSeconds(1, 1);
+            TestCommands.executeCommands(replica.feed, 2 * SECOND, List.of(TestCommand.createSuccessful(7, 7)));
+            replica.feed.onWatermarkAdvanced(2 * SECOND);
+            replica.feed.setDisputed(true);
+        }
+        disk.usableBytes = 0;
+        try (TestFeed replica = startFaultyFeed("a");
+                var peer = new TestFeed(directory.resolve("b"))) {
+            peer.writeSeconds(1, 3);
+            replica.restoreSnapshot(1);
+            replica.executeSeconds(2, 3);
+            replica.feed.setDisputed(false);
+            replica.feed.setPeers(List.of(peer), 1);
+            replica.waitUntilOpen();
+            assertThat(replica.feed.getSegmentMap().readBlock(SECOND)).isNull();
+            assertThat(replica.feed.requestDurability(2 * SECOND)).isFalse();
+
+            disk.usableBytes = FaultyDisk.TOTAL_BYTES;
+            waitUntil(() -> {
+                replica.feed.setDisputed(false);
+                return Files.notExists(directory.resolve("a-disputed"));
+            });
+        }
+        try (TestFeed replica = startFaultyFeed("a")) {
+            replica.restoreSnapshot(3);
+            waitForChanges(replica, 3);
+        }
+    }
+
+    @Test
+    void replicaThatHasLostItsLogAfterADisputeCopiesTheFeedAgain() throws Exception {
+        try (TestFeed replica = startFaultyFeed("a")) {
+            TestCommands.executeCommands(replica.feed, SECOND, List.of(TestCommand.createSuccessful(7, 7)));
+            replica.feed.onWatermarkAdvanced(SECOND);
+            replica.feed.setDisputed(true);
+        }
+        try (TestFeed replica = startFaultyFeed("a");
+                var peer = new TestFeed(directory.resolve("b"))) {
+            peer.writeSeconds(1, 3);
+            replica.feed.setPeers(List.of(peer), 1);
+            waitUntil(() -> replica.feed.requestDurability(3 * SECOND));
+            replica.restoreSnapshot(3);
+            waitForChanges(replica, 3);
         }
     }
 }

@@ -176,6 +176,11 @@ final class ReadSide implements AutoCloseable {
         return feed.getCompleteThroughMicros();
     }
 
+    /** See {@link ChangeFeed#prepareRemoval}. */
+    void prepareRemoval() {
+        feed.prepareRemoval();
+    }
+
     /** Returns the number of members. */
     private int followEpoch(Epoch epoch, MemberDirectory members) {
         if (epoch.number() != epochNumber && epoch.hasReplica(memberId)) {
@@ -193,6 +198,7 @@ final class ReadSide implements AutoCloseable {
         if (status.hasDiverged()) {
             feed.markDiverged();
         }
+        feed.setDisputed(status.hasDisputedResults());
         var reading = new Overview.Reading(
                 System.currentTimeMillis(),
                 System.nanoTime(),

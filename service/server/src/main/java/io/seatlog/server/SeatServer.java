@@ -178,7 +178,11 @@ public final class SeatServer implements AutoCloseable {
         var readSide = new ReadSide(config, name, dataDirectory, inventory);
         services.addAll(readSide.listServices());
         var epochSupport = new ServerEpochSupport(
-                config, maxClusterVersion, readSide::getCompleteFeedMicros, readSide::listReaders);
+                config,
+                maxClusterVersion,
+                readSide::getCompleteFeedMicros,
+                readSide::prepareRemoval,
+                readSide::listReaders);
         var earlierVersion = new CompletableFuture<Integer>();
         Replica replica;
         try {
@@ -275,7 +279,7 @@ public final class SeatServer implements AutoCloseable {
                 config.getRetryWindow(),
                 config.getMaxBatchCommands(),
                 Lookahead.valueOf(config.getLookahead().toUpperCase(Locale.ROOT)),
-                new ServerEpochSupport(config, Release.getMaxClusterVersion(), () -> 0, List::of),
+                new ServerEpochSupport(config, Release.getMaxClusterVersion(), () -> 0, () -> {}, List::of),
                 Release.getMaxClusterVersion());
     }
 

@@ -15,11 +15,13 @@ import java.util.function.Supplier;
  * Accepts the epochs that would be a valid configuration of this cluster, and that its readers can follow.
  *
  * @param readFeedMicros returns the time through which this replica's disk has the whole change feed
+ * @param prepareRemoval runs before this replica answers a query for an epoch without one of the voters
  */
 public record ServerEpochSupport(
         ClusterConfig config,
         int maxClusterVersion,
         LongSupplier readFeedMicros,
+        Runnable prepareRemoval,
         Supplier<List<ReaderStatus>> listReaders)
         implements EpochSupport {
 
@@ -46,6 +48,9 @@ public record ServerEpochSupport(
 
     @Override
     public Optional<String> findObjection(Epoch current, Epoch successor) {
+        if (!current.members().stream().allMatch(member -> successor.hasMember(member.id()))) {
+            prepareRemoval.run();
+        }
         for (ReaderStatus reader : listReaders.get()) {
             if (successor.clusterVersion() > Math.max(current.clusterVersion(), reader.getMaxClusterVersion())) {
                 return Optional.of("the reader %s at %s supports cluster versions up to %d, not %d; upgrade or stop it"
