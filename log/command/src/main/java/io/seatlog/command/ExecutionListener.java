@@ -37,11 +37,21 @@ public interface ExecutionListener {
     default void restoreState(long watermarkMicros, byte[] state) {}
 
     /**
-     * Returns whether the replica may give up its log through {@code watermarkMicros}, for a snapshot of its own or of a peer.
+     * Returns whether the replica may give up its log through {@code watermarkMicros}, for a snapshot of its own.
      * If not, the listener works towards that, and is asked again. Any thread may call it.
      */
     default boolean requestDurability(long watermarkMicros) {
         return true;
+    }
+
+    /**
+     * Like {@link #requestDurability}, for a peer's snapshot at {@code snapshotMicros}. The commands after {@code reportedMicros}
+     * will never be reported, so only a listener that can copy them from its peers should wait for those.
+     *
+     * @param reportedMicros the last argument of {@link #onWatermarkAdvanced} in this process, or 0
+     */
+    default boolean requestHistory(long reportedMicros, long snapshotMicros) {
+        return reportedMicros == 0 || requestDurability(reportedMicros);
     }
 
     /** Reports that the following commands or snapshot belong to {@code epoch}, which is not the first. */
@@ -98,6 +108,12 @@ public interface ExecutionListener {
             @Override
             public boolean requestDurability(long watermarkMicros) {
                 return first.requestDurability(watermarkMicros) && second.requestDurability(watermarkMicros);
+            }
+
+            @Override
+            public boolean requestHistory(long reportedMicros, long snapshotMicros) {
+                return first.requestHistory(reportedMicros, snapshotMicros)
+                        && second.requestHistory(reportedMicros, snapshotMicros);
             }
 
             @Override

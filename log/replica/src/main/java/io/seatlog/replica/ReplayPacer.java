@@ -35,9 +35,9 @@ final class ReplayPacer {
         while (!listener.requestDurability(watermarkMicros)) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException(
-                        "the log must be executed before the start, but neither this change feed nor enough peers have stored its changes within "
+                        "the log must be executed before the start, but the execution listener has not stored its commands within "
                                 + TIMEOUT.toSeconds()
-                                + " s; repair the feed's disk or start the peers, and start again");
+                                + " s; for a change feed, repair its disk or start the peers, and start again");
             }
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }

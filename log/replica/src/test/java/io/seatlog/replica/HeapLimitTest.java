@@ -111,7 +111,7 @@ class HeapLimitTest {
                         1,
                         new CommandCounter(),
                         failingListener))
-                .hasMessageContaining("neither this change feed nor enough peers have stored its changes within 10 s");
+                .hasMessageContaining("the execution listener has not stored its commands within 10 s");
 
         var reportedCount = new AtomicInteger();
         var listener = new ExecutionListener() {

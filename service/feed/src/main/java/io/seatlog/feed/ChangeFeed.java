@@ -168,6 +168,11 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         sequencer.restoreState(watermarkMicros, state);
     }
 
+    @Override
+    public boolean requestHistory(long reportedMicros, long snapshotMicros) {
+        return requestDurability(snapshotMicros);
+    }
+
     /** For a peer's snapshot, it copies the changes that fewer than f+1 peers have. */
     @Override
     public boolean requestDurability(long watermarkMicros) {

@@ -77,6 +77,11 @@ final class SimulatedFeeds {
         }
 
         @Override
+        public boolean requestHistory(long reportedMicros, long snapshotMicros) {
+            return requestDurability(snapshotMicros);
+        }
+
+        @Override
         public boolean requestDurability(long watermarkMicros) {
             if (!isEnabled || watermarkMicros <= durableMicros) {
                 return true;

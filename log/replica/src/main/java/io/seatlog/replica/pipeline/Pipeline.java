@@ -67,8 +67,13 @@ public final class Pipeline implements CommandLog {
                 this::onOutput);
         log = new LogStage(environment, store, snapshotPacer, backlogBytes, this::onOutputDurable);
         backupCapture = new BackupCapture(this::getStatus, () -> protocol.addAction(this::captureIfBackupDue));
+        var durabilityGate = new DurabilityGate(listener);
         var coreExecutor = new Executor(
-                core.getConfig(), stateMachine, listener, this::onExecutorOutput, environment.createExecutorHelpers());
+                core.getConfig(),
+                stateMachine,
+                ExecutionListener.combineListeners(listener, durabilityGate),
+                this::onExecutorOutput,
+                environment.createExecutorHelpers());
         coreExecutor.setStoredThrough(protocol.getStatus().metrics().getOrDefault(Metric.DECIDED_WATERMARK_MICROS, 0L));
         executor = new ExecutorStage(environment, coreExecutor, executorBacklogBytes);
         // Only a peer's or a final snapshot is urgent. A congested disk also ends SERVING, and large steps would
@@ -78,7 +83,7 @@ public final class Pipeline implements CommandLog {
                 snapshotPacer,
                 backupCapture,
                 () -> isStopping ? SnapshotPriority.URGENT : protocol.getSnapshotPriority(),
-                listener::requestDurability,
+                durabilityGate::requestSave,
                 environment::readMonotonicMicros,
                 this::onCheckpointEvent));
     }

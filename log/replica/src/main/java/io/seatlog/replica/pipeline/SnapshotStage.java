@@ -10,8 +10,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,20 +30,20 @@ final class SnapshotStage implements Stage<CheckpointTask> {
     private final SnapshotPacer snapshotPacer;
     private final BackupCapture backups;
     private final Supplier<SnapshotPriority> priority;
-    private final LongPredicate requestDurability;
+    private final Predicate<CheckpointTask.Save> requestDurability;
     private final LongSupplier readMonotonicMicros;
     private final Consumer<CheckpointEvent> onEvent;
     private final Queue<WaitingSave> waitingSaves = new ArrayDeque<>();
     private List<Checkpoint> protocolPins = List.of();
     private Runnable throttle;
 
-    /** @param requestDurability see {@link io.seatlog.command.ExecutionListener#requestDurability} */
+    /** @param requestDurability see {@link DurabilityGate#requestSave} */
     SnapshotStage(
             DurableStore store,
             SnapshotPacer snapshotPacer,
             BackupCapture backups,
             Supplier<SnapshotPriority> priority,
-            LongPredicate requestDurability,
+            Predicate<CheckpointTask.Save> requestDurability,
             LongSupplier readMonotonicMicros,
             Consumer<CheckpointEvent> onEvent) {
         this.store = store;
@@ -80,8 +80,7 @@ final class SnapshotStage implements Stage<CheckpointTask> {
         }
         while (!waitingSaves.isEmpty()
                 && (waitingSaves.stream().anyMatch(waiting -> waiting.save.condition() == Condition.NONE)
-                        || requestDurability.test(
-                                waitingSaves.element().save.checkpoint().getWatermark()))) {
+                        || requestDurability.test(waitingSaves.element().save))) {
             runTask(waitingSaves.remove().save);
             throttle = createThrottle();
         }

@@ -3,6 +3,7 @@ package io.seatlog.replica.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.chunk.ChunkStore.WritePace;
 import io.seatlog.core.checkpoint.Checkpoint;
@@ -25,12 +26,20 @@ class SnapshotStageTest implements DurableStore {
     private final List<CheckpointEvent> reportedEvents = new ArrayList<>();
     private long durableMicros = 99;
     private long nowMicros;
+    /** Its listener stores only what it is shown. */
+    private final DurabilityGate gate = new DurabilityGate(new ExecutionListener() {
+        @Override
+        public boolean requestDurability(long watermarkMicros) {
+            return watermarkMicros <= durableMicros;
+        }
+    });
+
     private final SnapshotStage stage = new SnapshotStage(
             this,
             new SnapshotPacer(Ticker.systemTicker()),
             new BackupCapture(() -> new LogStatus(LogStatus.State.SERVING, List.of(), Map.of()), () -> {}),
             () -> SnapshotPriority.BACKGROUND,
-            watermark -> watermark <= durableMicros,
+            gate::requestSave,
             () -> nowMicros,
             reportedEvents::add);
 
@@ -75,6 +84,18 @@ class SnapshotStageTest implements DurableStore {
         durableMicros = 200;
         stage.step(List.of());
         assertThat(finishedTasks).containsExactly(ownSave);
+    }
+
+    @Test
+    void peersCheckpointWaitsOnlyForTheCommandsThatTheListenerHasSeen() {
+        CheckpointTask.Save peerSave = createSave(200, Condition.WAIT_WITH_TIMEOUT);
+        gate.onWatermarkAdvanced(100);
+        stage.step(List.of(peerSave));
+        assertThat(finishedTasks).isEmpty();
+
+        durableMicros = 100;
+        stage.step(List.of());
+        assertThat(finishedTasks).containsExactly(peerSave);
     }
 
     private static CheckpointTask.Save createSave(long watermark, Condition condition) {
