@@ -73,7 +73,8 @@ public final class FeedArchive {
 
             PeerReports reports = collectReports(replicas);
             for (FeedPeer.Report report : reports.reportsByPeer().values()) {
-                content.extendSpan(report.durableRanges());
+                // A fragment before the start of the history would leave a gap in every new archive.
+                content.extendSpan(report.durableRanges().subRangeSet(Range.greaterThan(report.startMicros())));
             }
             RangeSet<Long> missingRanges = TreeRangeSet.create(content.getSpan());
             var filler = new GapFiller(store, () -> false);

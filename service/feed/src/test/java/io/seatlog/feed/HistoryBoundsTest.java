@@ -113,6 +113,14 @@ class HistoryBoundsTest {
             for (TestFeed replica : List.of(laggard, early, late)) {
                 assertComplete(replica, 30, 50);
             }
+            FeedArchive.Update archive = FeedArchive.updateArchive(
+                    directory.resolve("archive"),
+                    TestFeed.CLUSTER_ID,
+                    TestCommands::new,
+                    List.of(laggard, early, late),
+                    _ -> 0);
+            assertThat(archive.missingRanges().asRanges()).isEmpty();
+            assertThat(archive.coverage().span().lowerEndpoint()).isEqualTo(30 * SECOND);
         }
     }
 
