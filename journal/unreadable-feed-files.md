@@ -14,6 +14,6 @@ The cause is the same: only a wrong checksum was expected. A scan that meets `EI
 
 **Cost.** A read from the disk changes threads twice.
 
-**Not changed.** A start still reads every index, and a block still holds a whole rank. Neither loses data.
+**Not changed.** A start still reads every index, which takes time but loses nothing.
 
 **Tests.** `FeedDiskFaultTest`. The earlier tests could only flip bits or replace the directory with a file; `FaultyDisk` now fails single operations.

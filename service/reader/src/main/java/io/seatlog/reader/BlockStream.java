@@ -6,6 +6,7 @@ import io.grpc.stub.BlockingClientCall;
 import io.seatlog.api.FeedBlock;
 import io.seatlog.feed.BlockCodec;
 import io.seatlog.feed.ChangeBlock;
+import io.seatlog.server.feed.BlockAssembler;
 import io.seatlog.server.feed.StateReplayer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,7 +18,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** The blocks of one source. A thread of its own receives and decodes them, a little ahead of the one that takes them. */
@@ -76,7 +76,7 @@ final class BlockStream implements AutoCloseable {
     private Item receiveBlock() throws IOException, StatusException, InterruptedException {
         FeedBlock message;
         try {
-            message = call.read(SILENCE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            message = BlockAssembler.readBlock(call, SILENCE_TIMEOUT);
         } catch (TimeoutException exception) {
             throw new IOException("no block within " + SILENCE_TIMEOUT.toMillis() + " ms", exception);
         }

@@ -285,6 +285,7 @@ final class FeedFollower {
                         .setClusterId(config.clusterId().toString())
                         .setAfterMicros(state.getCursorMicros())
                         .setCompress(voters.isDistant(source.name()))
+                        .setAcceptsParts(true)
                         .build());
         try (var blocks = new BlockStream(call, state)) {
             BlockStream.Item first = blocks.takeBlock();

@@ -65,7 +65,8 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
         try {
             checkClusterId(request.getClusterId());
             queries.checkAvailable();
-            streams.startStream(responses, new BlockSource(request));
+            var source = new BlockSource(request);
+            streams.startStream(responses, request.getAcceptsParts() ? new BlockSplitter(source) : source);
         } catch (StatusException exception) {
             responses.onError(exception);
         }

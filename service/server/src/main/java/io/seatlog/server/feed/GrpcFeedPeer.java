@@ -30,7 +30,6 @@ import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,7 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
             Duration reportTimeout,
             BiConsumer<ReplicaConfig, Status> onReportStatus) {}
 
-    private static final long BLOCK_TIMEOUT_SECONDS = 10;
+    private static final Duration PART_TIMEOUT = Duration.ofSeconds(10);
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
     private final Options options;
@@ -84,7 +83,7 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
                 .directExecutor()
                 .proxyDetector(_ -> null)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
-                // A block has all changes of a rank.
+                // Release 0.5.0 sends all changes of a rank in one message.
                 .maxInboundMessageSize(Integer.MAX_VALUE)
                 .build();
     }
@@ -182,6 +181,7 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
                 .setClusterId(options.clusterId.toString())
                 .setAfterMicros(range.lowerEndpoint())
                 .setThroughMicros(range.upperEndpoint())
+                .setAcceptsParts(true)
                 .build();
         BlockingClientCall<?, FeedBlock> call =
                 FeedReplicationGrpc.newBlockingV2Stub(getChannel()).readFeedBlocks(request);
@@ -198,7 +198,7 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
     /** Returns null at the end of the stream. */
     private static @Nullable FeedBlock readMessage(BlockingClientCall<?, FeedBlock> call) throws IOException {
         try {
-            return call.read(BLOCK_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            return BlockAssembler.readBlock(call, PART_TIMEOUT);
         } catch (StatusException | TimeoutException | InterruptedException exception) {
             throw new IOException(exception);
         }
