@@ -111,18 +111,24 @@ class CatalogExportTest {
     void importLoadsTheSoldCartsIntoAnotherCluster(@TempDir Path target) throws Exception {
         CliResult export = runCommand("export-backup", backupFile, "--content", "import");
         assertThat(export.output()).isEqualTo(IMPORT_HEADER + """
-
-                1,0,SEATED,40,20,,OPEN,,30,6,,,,
-                1,1,GENERAL,50,,,OPEN,,30,6,,,,
-                2,0,SEATED,5,,2 3,OPEN,2131-03-01T09:00:00Z,30,6,,,,
-                3,0,GENERAL,5,,,CLOSED,,,,,,,
-                4,0,SEATED,8,4,,CLOSED,,,,,,,
-                1,1,,,,,,,,,12,42,,3
-                1,0,,,,,,,,,11,43,20,2
-                2,0,,,,,,,,,11,43,0,1
-                1,0,,,,,,,,,13,9223372036854775807,5,1
+                ,transferred
+                1,0,SEATED,40,20,,OPEN,,30,6,,,,,
+                1,1,GENERAL,50,,,OPEN,,30,6,,,,,
+                2,0,SEATED,5,,2 3,OPEN,2131-03-01T09:00:00Z,30,6,,,,,
+                3,0,GENERAL,5,,,CLOSED,,,,,,,,
+                4,0,SEATED,8,4,,CLOSED,,,,,,,,
+                1,1,,,,,,,,,12,42,,3,
+                1,0,,,,,,,,,11,43,20,2,
+                2,0,,,,,,,,,11,43,0,1,
+                1,0,,,,,,,,,13,9223372036854775807,5,1,true
                 """);
-        assertThat(export.errors()).contains("omitted: 1.", "unscanned: 1.", "blocked seats: 2");
+        assertThat(export.errors())
+                .contains(
+                        "held carts are omitted: 1.",
+                        "unscanned: 1.",
+                        "cancelled: 3.",
+                        "blocked seats: 4.",
+                        "buyers: group 30.");
 
         try (var _ = new InProcessCluster(target, 10, 1, "tokyo")) {
             runCommand("import", "--config", target, Files.writeString(target.resolve("all.csv"), export.output()));

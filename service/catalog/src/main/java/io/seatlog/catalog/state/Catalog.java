@@ -278,9 +278,6 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
      */
     public synchronized void rewindTime(long millis) {
         for (Event event : tables.events.listEvents()) {
-            if (event.getPendingOpeningMs(event.getTimeMs()) == 0) {
-                event.setState(event.getFinalState(), 0);
-            }
             event.setTimeMs(Math.max(1, event.getTimeMs() - millis));
         }
         var cart = new Cart();
@@ -432,6 +429,11 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
                 .mapToLong(Event::getId)
                 .sorted()
                 .toArray());
+    }
+
+    /** For exports. It reads every record. */
+    public HiddenState collectHiddenState() {
+        return readState(() -> HiddenState.collectState(tables));
     }
 
     /** For exports: returns each owner of a retained cart once, in ascending order. It reads every cart. */

@@ -7,6 +7,7 @@ import io.seatlog.command.RecordTable;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The bought seats of each (owner, limit group), under the owner's key. They outlive transfers and archiving, unlike the {@link HeldCharges}.
@@ -276,6 +277,18 @@ final class LimitCounts implements RecordTable {
             writeSegment(segments[index], sink);
         }
         blocks.flushBlocks(sink);
+    }
+
+    /** Passes the group's ID and the count of each entry, except those of retired groups. */
+    void visitCounts(ObjIntConsumer<Long> visitor) {
+        for (long[] segment : segments) {
+            for (int position = HEADER_WORDS; position < segment.length; position += 2) {
+                long value = Parity.getLong(segment, position + 1);
+                if (getBoughtCount(value) > 0 && !groups.isRetired(getGroupSlot(value))) {
+                    visitor.accept(groups.getId(getGroupSlot(value)), getBoughtCount(value));
+                }
+            }
+        }
     }
 
     private void writeSegment(long[] segment, BlockSink sink) {

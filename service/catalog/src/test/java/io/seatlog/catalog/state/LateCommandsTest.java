@@ -22,6 +22,7 @@ import static io.seatlog.catalog.CatalogStatus.VERSION_MISMATCH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.catalog.CartState;
+import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.ArchiveEvent;
 import io.seatlog.catalog.CatalogCommand.CloseEvent;
 import io.seatlog.catalog.CatalogCommand.CreateEvent;
@@ -40,6 +41,7 @@ import io.seatlog.catalog.CatalogCommand.Transfer;
 import io.seatlog.catalog.CatalogResult.CartResult;
 import io.seatlog.catalog.CatalogResult.Failure;
 import io.seatlog.catalog.CatalogResult.ImportResult;
+import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Section;
 import io.seatlog.catalog.SoldCart;
@@ -216,6 +218,23 @@ class LateCommandsTest extends CatalogDriver {
         assertThat(execute(command)).isEqualTo(new ImportResult(nowMs, List.of(ALREADY_PURCHASED, SEAT_UNAVAILABLE)));
         assertThat(execute(new ImportCarts(List.of(new SoldCart(1, 1, List.of(namedSeats(1, 5, 2)))))))
                 .isEqualTo(new ImportResult(nowMs, List.of(CART_EXISTS)));
+    }
+
+    @Test
+    void aRewoundEventKeepsAnOpeningThatTheFastTimeHadPassed() {
+        long opensAtMs = nowMs + TTL_MS;
+        createEvents(0, 0, 1);
+        expect(OK, new CatalogCommand.OpenEvent(1, 0, opensAtMs));
+        nowMs += DAY_MS;
+        expect(OK, new CatalogCommand.ReadEvent(1));
+
+        catalog.rewindTime(DAY_MS);
+        catalog.restoreSnapshot(catalog.captureSnapshot());
+
+        nowMs -= DAY_MS;
+        expect(CatalogStatus.NOT_ON_SALE, createHold(1, 1, bestSeats(1, 1)));
+        nowMs = opensAtMs;
+        expect(OK, createHold(1, 1, bestSeats(1, 1)));
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a row per section, then one per item of a cart. Equal states give equal text, so two exports can be compared. */
 final class CatalogExport {
@@ -35,6 +36,8 @@ final class CatalogExport {
         OWNER,
         FIRST_SEAT,
         COUNT,
+        /** Only in the rows for an import. */
+        TRANSFERRED,
         // An import has none of the following.
         VERSION,
         EXPIRES_AT_MS,
@@ -46,22 +49,25 @@ final class CatalogExport {
 
     private final Catalog catalog;
     private final long nowMs;
-    private final boolean isForImport;
+    /** Null for the full listing. */
+    private final @Nullable ImportAdapter adapter;
+
     private final Writer output;
     private final List<Column> columns;
     private final Map<Column, Object> row = new EnumMap<>(Column.class);
-    private long closedEventCount;
-    private long heldCartCount;
-    private long scannedCartCount;
 
-    /** @param isForImport writes only what {@code seatlog import} can load */
-    CatalogExport(Catalog catalog, long nowMs, boolean isForImport, Writer output) {
+    /** @param adapter limits the rows to what {@code seatlog import} can load */
+    CatalogExport(Catalog catalog, long nowMs, @Nullable ImportAdapter adapter, Writer output) {
         this.catalog = catalog;
         this.nowMs = nowMs;
-        this.isForImport = isForImport;
+        this.adapter = adapter;
         this.output = output;
         List<Column> allColumns = List.of(Column.values());
-        columns = isForImport ? allColumns.subList(0, Column.VERSION.ordinal()) : allColumns;
+        columns = adapter != null
+                ? allColumns.subList(0, Column.VERSION.ordinal())
+                : allColumns.stream()
+                        .filter(column -> column != Column.TRANSFERRED)
+                        .toList();
     }
 
     void writeCsv() throws IOException {
@@ -72,39 +78,28 @@ final class CatalogExport {
         }
         for (long owner : catalog.listCartOwners()) {
             for (CartSummary cart : catalog.listCarts(owner, 0, Integer.MAX_VALUE, nowMs)) {
-                writeCart(owner, cart);
+                if (adapter == null) {
+                    writeCart(owner, cart);
+                } else {
+                    writeImportedCart(owner, adapter.adaptCart(owner, cart));
+                }
             }
         }
     }
 
-    /** Says what the rows for an import lack. */
-    String describeOmissions() {
-        return String.format(
-                Locale.ROOT,
-                "An import cannot load holds, scans, blocks or cancellations. Held carts omitted: %,d. Scanned carts written"
-                        + " as unscanned: %,d. Events written as closed, since they are cancelled or have blocked seats: %,d",
-                heldCartCount,
-                scannedCartCount,
-                closedEventCount);
-    }
-
     private void writeEvent(EventSummary event) throws IOException {
-        // Otherwise the import would put those seats on sale.
-        boolean mustStayClosed = isForImport
-                && (event.state() == EventState.CANCELLED
-                        || event.sections().stream().anyMatch(section -> section.blockedCount() > 0));
-        closedEventCount += mustStayClosed ? 1 : 0;
-        if (event.sections().isEmpty() && !isForImport) {
-            putEvent(event, event.state(), 0);
+        boolean mustStayClosed = adapter != null && adapter.adaptEvent(event);
+        long opensAtMs = mustStayClosed ? 0 : event.opensAtMs();
+        // To an import, the state is the one from opens_at on.
+        EventState state = mustStayClosed
+                ? EventState.CLOSED
+                : adapter != null && opensAtMs != 0 ? EventState.OPEN : event.state();
+        if (event.sections().isEmpty() && adapter == null) {
+            putEvent(event, state, opensAtMs);
             writeRow();
         }
         for (int index = 0; index < event.sections().size(); index++) {
-            putEvent(
-                    event,
-                    mustStayClosed
-                            ? EventState.CLOSED
-                            : isForImport && event.opensAtMs() != 0 ? EventState.OPEN : event.state(),
-                    mustStayClosed ? 0 : event.opensAtMs());
+            putEvent(event, state, opensAtMs);
             putSection(index, event.sections().get(index));
             writeRow();
         }
@@ -132,30 +127,36 @@ final class CatalogExport {
     }
 
     private void writeCart(long owner, CartSummary cart) throws IOException {
-        heldCartCount += cart.state() == CartState.HELD ? 1 : 0;
-        scannedCartCount += cart.scannedEvents().isEmpty() ? 0 : 1;
         String events = cart.events().stream().map(String::valueOf).collect(Collectors.joining(" "));
         for (Item item : cart.items()) {
             boolean isScanned = cart.scannedEvents().contains(item.event());
-            // A refund leaves the scanned items sold.
-            CartState state = isScanned ? CartState.SOLD : cart.state();
-            if (isForImport && state != CartState.SOLD) {
-                continue;
-            }
-            row.put(Column.EVENT, item.event());
-            row.put(Column.SECTION, item.section());
-            // An import rejects a cart with a state, so it never takes a held one for sold.
-            row.put(Column.STATE, isForImport ? "" : state);
-            row.put(Column.CART, cart.cartId());
-            row.put(Column.OWNER, owner);
-            row.put(Column.FIRST_SEAT, item.hasSeats() ? item.firstSeat() : "");
-            row.put(Column.COUNT, item.count());
+            putItem(cart.cartId(), owner, item);
+            // A refund leaves the scanned items sold. An import rejects a cart with a state, so it never takes a held
+            // one for sold.
+            row.put(Column.STATE, isScanned ? CartState.SOLD : cart.state());
             row.put(Column.VERSION, cart.version());
             putUnlessZero(Column.EXPIRES_AT_MS, cart.expiresAtMs());
             row.put(Column.SCANNED, isScanned);
             row.put(Column.EVENTS, events);
             writeRow();
         }
+    }
+
+    private void writeImportedCart(long owner, ImportAdapter.ImportedCart cart) throws IOException {
+        for (Item item : cart.items()) {
+            putItem(cart.cartId(), owner, item);
+            row.put(Column.TRANSFERRED, cart.isTransferred() ? "true" : "");
+            writeRow();
+        }
+    }
+
+    private void putItem(long cartId, long owner, Item item) {
+        row.put(Column.EVENT, item.event());
+        row.put(Column.SECTION, item.section());
+        row.put(Column.CART, cartId);
+        row.put(Column.OWNER, owner);
+        row.put(Column.FIRST_SEAT, item.hasSeats() ? item.firstSeat() : "");
+        row.put(Column.COUNT, item.count());
     }
 
     private void putUnlessZero(Column column, long value) {

@@ -1,8 +1,10 @@
 package io.seatlog.server.backup;
 
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.catalog.state.Catalog;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.feed.CompleteTimes;
 import io.seatlog.replica.Backup;
 import io.seatlog.replica.SavedState;
 import io.seatlog.replica.SavedState.ReplayedState;
@@ -85,14 +87,14 @@ public final class StateExport {
                 grown.getCatalogSeats(),
                 config.getRetryWindow().toMillis());
         output.flush();
-        return Instant.ofEpochMilli(state.watermarkMicros() / 1000);
+        return Instant.ofEpochMilli(CompleteTimes.toCompleteMillis(state.watermarkMicros()));
     }
 
     private void writeCsv(Backup state, int seatCount, long catalogSeats, long retryWindowMillis) throws IOException {
         var restored = new Inventory(seatCount, catalogSeats);
         new CommandApplier(BackupFile.createStateMachine(restored, state.clusterVersion()), retryWindowMillis * 1000)
                 .restoreSnapshot(state.parts());
-        long watermarkMillis = state.watermarkMicros() / 1000;
+        long watermarkMillis = CompleteTimes.toCompleteMillis(state.watermarkMicros());
         if (content == Content.SEATS) {
             writeSeats(restored.getSeats(), watermarkMillis);
             if (restored.getCatalog().listEventIds().length > 0) {
@@ -100,10 +102,15 @@ public final class StateExport {
             }
             return;
         }
-        var export = new CatalogExport(restored.getCatalog(), watermarkMillis, content == Content.IMPORT, output);
-        export.writeCsv();
-        if (content == Content.IMPORT) {
-            printNotice.accept(export.describeOmissions());
+        writeCatalog(restored.getCatalog(), watermarkMillis);
+    }
+
+    /** Writes the events and carts as of {@code nowMs}. */
+    public void writeCatalog(Catalog catalog, long nowMs) throws IOException {
+        ImportAdapter adapter = content == Content.IMPORT ? new ImportAdapter(catalog.collectHiddenState()) : null;
+        new CatalogExport(catalog, nowMs, adapter, output).writeCsv();
+        if (adapter != null) {
+            printNotice.accept(adapter.describeOmissions());
         }
     }
 
