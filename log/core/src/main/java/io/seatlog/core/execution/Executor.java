@@ -77,6 +77,7 @@ public final class Executor {
     private long watermark;
     private long storedThrough;
     private long deduplicationBytes;
+    private long excessBytes;
     private long measuredCommandCount;
     private long executedCommandCount;
     private long reportedCommandCount;
@@ -230,6 +231,7 @@ public final class Executor {
                 graph.getNodeCount(),
                 graph.getLargestComponentSize(),
                 deduplicationBytes,
+                excessBytes,
                 accumulator.getSums()));
     }
 
@@ -350,6 +352,7 @@ public final class Executor {
 
     private void measureTable() {
         deduplicationBytes = applier.getTableBytes();
+        excessBytes = stateMachine.getExcessBytes();
         measuredCommandCount = executedCommandCount;
         if (watermark < storedThrough) {
             config.heap().storedLimits().checkTable(deduplicationBytes);

@@ -22,13 +22,17 @@ public sealed interface ExecutorOutput {
     /** The own instance at {@code timestamp} will never execute. */
     record NotExecuted(long timestamp) implements ExecutorOutput {}
 
-    /** @param watermark every instance up to this timestamp has executed */
+    /**
+     * @param watermark every instance up to this timestamp has executed
+     * @param excessBytes the part of {@code deduplicationBytes} that the state takes
+     */
     record Progress(
             long watermark,
             long executedCommandCount,
             int graphInstanceCount,
             int largestComponentSize,
             long deduplicationBytes,
+            long excessBytes,
             ResultSums resultSums)
             implements ExecutorOutput {}
 

@@ -6,6 +6,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.testing.HistoryStateMachine;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.List;
@@ -55,6 +56,27 @@ class TableLimitTest extends Scenario {
         assertThat(barrier.outcome).isEqualTo(Outcome.REQUEST_EXPIRED);
         assertThat(command.outcome).isEqualTo(Outcome.OVERLOADED);
         assertThat(getTableBytes(R0)).isEqualTo(tableBytes);
+    }
+
+    /** Only commands could shrink such a state. */
+    @Test
+    void stateBeyondTheLimitLeavesAQuarterOfItToTheTable() {
+        startCluster(createSmallSettings());
+        for (ScriptedReplica replica : cluster.replicas) {
+            replica.createStateMachine = () -> new HistoryStateMachine() {
+                @Override
+                public long getExcessBytes() {
+                    return 2 * MAX_TABLE_BYTES;
+                }
+            };
+        }
+        restartReplicas(R0, R1, R2);
+        runFor(5 * SECOND);
+        requireProgress(R0, R1, R2);
+
+        offerLoad(R0);
+        assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.OVERLOADED);
+        assertThat(getTableBytes(R0) - 2 * MAX_TABLE_BYTES).isBetween(MAX_TABLE_BYTES / 4, MAX_TABLE_BYTES / 2);
     }
 
     @Test

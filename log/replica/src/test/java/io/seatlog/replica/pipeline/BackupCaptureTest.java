@@ -61,6 +61,6 @@ class BackupCaptureTest {
     }
 
     private static ExecutorOutput createProgress(long watermark) {
-        return new ExecutorOutput.Progress(watermark, 0, 0, 0, 0, ResultSums.createEmpty(0));
+        return new ExecutorOutput.Progress(watermark, 0, 0, 0, 0, 0, ResultSums.createEmpty(0));
     }
 }

@@ -1,7 +1,9 @@
 package io.seatlog.core.protocol.admission;
 
+import io.seatlog.core.execution.ExecutorOutput.Progress;
 import io.seatlog.core.message.Message.TableReport;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.liveness.Peer;
@@ -13,8 +15,14 @@ public record TableLimit(CoreConfig config, FailureDetector detector, ExecutorFe
     public TableReport createReport() {
         long maxBytes = config.heap().maxDeduplicationBytes();
         boolean isCurrent = clock.getClusterMicros() - feed.getProgress().watermark() <= Timeouts.REQUEST_DEADLINE;
-        long byteCount = feed.getProgress().deduplicationBytes();
-        return new TableReport(byteCount, maxBytes, isCurrent && byteCount > maxBytes);
+        return new TableReport(feed.getProgress().deduplicationBytes(), maxBytes, isCurrent && isExceeded(maxBytes));
+    }
+
+    /** Only commands can shrink the state, so it never counts as more than its part of the limit. */
+    private boolean isExceeded(long maxBytes) {
+        Progress progress = feed.getProgress();
+        long uncountedBytes = Math.max(0, progress.excessBytes() - HeapBudget.computeMaxExcessBytes(maxBytes));
+        return progress.deduplicationBytes() - uncountedBytes > maxBytes;
     }
 
     /** Returns the lowest limit of any replica. A silent peer counts too, since it needs the table when it returns. */
@@ -40,7 +48,7 @@ public record TableLimit(CoreConfig config, FailureDetector detector, ExecutorFe
     /** The same entries take more bytes on some replicas than on others, so the peers' reports count too. */
     boolean isReached() {
         long now = clock.getMonotonicMicros();
-        return feed.getProgress().deduplicationBytes() > findMaxBytes()
+        return isExceeded(findMaxBytes())
                 || detector.getPeerMask(peer -> peer.heartbeat != null
                                 && peer.isHeard(now)
                                 && peer.heartbeat.table().isFull())

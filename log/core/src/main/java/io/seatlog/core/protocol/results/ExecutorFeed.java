@@ -32,7 +32,7 @@ public final class ExecutorFeed {
     private boolean isPaused;
     private boolean hasRestoredSnapshot;
     private long restoredWatermark;
-    private Progress progress = new Progress(0, 0, 0, 0, 0, ResultSums.createEmpty(0));
+    private Progress progress = new Progress(0, 0, 0, 0, 0, 0, ResultSums.createEmpty(0));
 
     public ExecutorFeed(InstanceStore store, ClusterClock clock, Outbox outbox) {
         this.clock = clock;
@@ -133,6 +133,7 @@ public final class ExecutorFeed {
                 0,
                 last.largestComponentSize(),
                 last.deduplicationBytes(),
+                last.excessBytes(),
                 last.resultSums());
         if (hasState) {
             store.adoptSnapshot(seal.getEndMicros());
