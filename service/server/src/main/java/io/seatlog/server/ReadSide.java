@@ -28,6 +28,7 @@ import io.seatlog.server.map.SeatMapReader;
 import io.seatlog.server.map.SeatMapRoute;
 import io.seatlog.server.map.SeatMapService;
 import io.seatlog.server.membership.MemberDirectory;
+import io.seatlog.server.membership.ReplayedMembers;
 import io.seatlog.server.metrics.MetricsExporter;
 import io.seatlog.server.page.BusyEvents;
 import io.seatlog.server.page.Overview;
@@ -51,6 +52,7 @@ final class ReadSide implements AutoCloseable {
     private final ChangeFeed feed;
     private final FeedServices feedServices;
     private final FeedPeers feedPeers;
+    private final ReplayedMembers replayedMembers;
     private final ReadersService readers;
     private final SeatMapReader mapReader;
     private final ViewReader catalogReader;
@@ -71,6 +73,9 @@ final class ReadSide implements AutoCloseable {
     /** The epoch for which the feed is connected. Only the sampler uses it. */
     private long epochNumber;
 
+    /** Those to which the feed is connected before that. Only the sampler uses it. */
+    private ReplayedMembers.@Nullable Voters replayPeers;
+
     ReadSide(ClusterConfig config, String name, Path dataDirectory, Inventory inventory) {
         memberId = config.getMemberId(name);
         progress = new ExecutionProgress(ClusterConfig.MAX_REPLICA_COUNT);
@@ -83,6 +88,7 @@ final class ReadSide implements AutoCloseable {
         feedServices = new FeedServices(config, feed, feedHost, inventory.getSeats()::getSeatCount);
         readers = new ReadersService(feed, feedHost);
         feedPeers = new FeedPeers(config, feed);
+        replayedMembers = new ReplayedMembers(config);
         var cursors = new CursorCodec(config.clusterId());
         mapReader = new SeatMapReader(
                 inventory.getSeats(),
@@ -99,19 +105,21 @@ final class ReadSide implements AutoCloseable {
         salesMetrics = new SalesMetrics(memberId, System.currentTimeMillis() * 1000);
         overview = new Overview(name, config.getReplicasById(), inventory.getSeats()::getSeatCount);
         var _ = sampler.scheduleWithFixedDelay(
-                () -> connectPeersAfterWriteFailure(config),
+                this::connectPeersAfterWriteFailure,
                 Overview.SAMPLE_INTERVAL_MILLIS,
                 Overview.SAMPLE_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
     }
 
-    /** A log that is executed before the start needs the peers' feeds instead of a failed disk, and its epoch is not known yet. */
-    private void connectPeersAfterWriteFailure(ClusterConfig config) {
+    /** A log that is executed before the start needs the peers' feeds instead of a failed disk. */
+    private void connectPeersAfterWriteFailure() {
+        ReplayedMembers.Voters voters = replayedMembers.getVoters();
         if (epochNumber == 0
-                && !feedPeers.hasPeers()
                 && feed.getWriteFailure() != null
-                && config.replicas().size() > 1) {
-            connectPeers(config.getReplicasById(), config.getMaxFailures());
+                && voters.replicas().size() > 1
+                && !voters.equals(replayPeers)) {
+            replayPeers = voters;
+            connectPeers(voters.replicas(), voters.maxFailures());
         }
     }
 
@@ -123,7 +131,8 @@ final class ReadSide implements AutoCloseable {
     ExecutionListener getListener() {
         return ExecutionListener.combineListeners(
                 ExecutionListener.combineListeners(progress, feed),
-                ExecutionListener.combineListeners(salesMetrics, busyEvents));
+                ExecutionListener.combineListeners(
+                        replayedMembers, ExecutionListener.combineListeners(salesMetrics, busyEvents)));
     }
 
     /** Returns the log through which the front end must submit. */

@@ -57,10 +57,6 @@ public final class FeedPeers implements AutoCloseable {
         previousPeers.forEach(GrpcFeedPeer::close);
     }
 
-    public synchronized boolean hasPeers() {
-        return !peers.isEmpty();
-    }
-
     @Override
     public synchronized void close() {
         peers.forEach(GrpcFeedPeer::close);
