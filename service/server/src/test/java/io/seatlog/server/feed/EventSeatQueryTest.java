@@ -49,6 +49,11 @@ class EventSeatQueryTest {
 
     private Ownership findOwnership(long event, int section, int seat, long atMillis) throws Exception {
         replica.advanceWatermark(20 * SECOND);
+        // A scan that passes the changes in memory needs the directory.
+        while (replica.feed.getDurableMicros() < 2 * SECOND) {
+            replica.feed.requestDurability(2 * SECOND);
+            Thread.sleep(1);
+        }
         var request = GetOwnershipRequest.newBuilder()
                 .setEvent(event)
                 .setSection(section)
