@@ -78,6 +78,11 @@ final class EventLayout {
         return getRowLength(section) == 0 && getFirstListedRow(section) == getFirstListedRow(section + 1);
     }
 
+    /** Returns false for listed rows. */
+    boolean hasOnlyShorterRows(int section, int seatCount) {
+        return getRowLength(section) > 0 && getRowLength(section) < seatCount;
+    }
+
     int getRowCount(int section) {
         int rowLength = getRowLength(section);
         return rowLength > 0

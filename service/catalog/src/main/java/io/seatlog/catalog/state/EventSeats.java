@@ -279,9 +279,11 @@ final class EventSeats {
     int findBestRun(int pool, int section, int count) {
         int start = layout.getStart(section);
         int end = layout.getStart(section + 1);
-        return end - start > MAX_SCANNED_SEATS
-                ? findRunByBounds(pool, section, count)
-                : findRun(pool, section, start, end, count);
+        if (end - start <= MAX_SCANNED_SEATS) {
+            return findRun(pool, section, start, end, count);
+        }
+        // A search would visit each of up to a million short rows.
+        return layout.hasOnlyShorterRows(section, count) ? -1 : findRunByBounds(pool, section, count);
     }
 
     /** Like {@link #findBestRun}, for the runs that begin from {@code start} and before {@code end}. */

@@ -1,19 +1,27 @@
 package io.seatlog.catalog.state;
 
-/** Frees the entries of one pass over a {@link HoldTable}, and queues their carts. It works in batches, so that the cache misses overlap. */
+/**
+ * Frees the entries of one pass over a {@link HoldTable}, and queues their carts. It works in batches, so that the cache misses overlap, and
+ * uses nothing of another event.
+ */
 final class ExpiredRuns implements HoldTable.EntryVisitor {
     static final int BUFFER_WORDS = 256;
 
+    final Event event;
+    final RemovalQueue removalQueue;
+    long[] remainingHolds;
+    int runCount;
+    int cartCount;
+
     private final EventSeats seats;
-    private final RemovalQueue removalQueue;
     private final long nowMs;
     private final long[] buffer;
     private int wordCount;
-    private int runCount;
-    private int cartCount;
 
-    ExpiredRuns(EventSeats seats, RemovalQueue removalQueue, long nowMs, long[] buffer) {
-        this.seats = seats;
+    ExpiredRuns(Event event, RemovalQueue removalQueue, long nowMs, long[] buffer) {
+        this.event = event;
+        seats = event.getSeats();
+        remainingHolds = event.holds;
         this.removalQueue = removalQueue;
         this.nowMs = nowMs;
         this.buffer = buffer;
@@ -28,10 +36,16 @@ final class ExpiredRuns implements HoldTable.EntryVisitor {
         }
     }
 
-    /** Returns the number of carts. */
-    int finishExpiry() {
+    /** Returns the number of blocks that it has scanned. */
+    int freeRuns(int maxBlockCount) {
+        int blockCount = HoldTable.removeExpiredEntries(remainingHolds, nowMs, maxBlockCount, this);
         freeBufferedRuns();
-        return cartCount;
+        // A pass that has stopped early leaves the entries in one part of the table, which would overfill a smaller
+        // one.
+        if (!HoldTable.mayHaveExpired(remainingHolds, nowMs)) {
+            remainingHolds = HoldTable.shrinkTable(remainingHolds, event.getSlot());
+        }
+        return blockCount;
     }
 
     private void freeBufferedRuns() {

@@ -23,6 +23,9 @@ final class HoldTable {
     /** A smaller table would change its size too often. */
     private static final int MIN_SHRINKING_CAPACITY = 64;
 
+    private static final int MIN_SAMPLED_CAPACITY = 1_024;
+    private static final int SAMPLE_SIZE = 64;
+
     private static final int ROOT = 1;
     private static final long NO_DEADLINE = Long.MAX_VALUE >>> 1;
 
@@ -111,9 +114,10 @@ final class HoldTable {
     }
 
     /** Returns {@code table}, or a larger one. */
-    static long[] addHold(long[] table, long key, long value) {
+    static long[] addHold(long[] table, int eventSlot, long key, long value) {
         int capacity = getCapacity(table);
-        if (capacity == 0 || Parity.getLong(table, 0) >= capacity - 3 * capacity / 8) {
+        if (capacity == 0
+                || Parity.getLong(table, 0) >= capacity - 3 * capacity / 8 + computeStagger(capacity, eventSlot)) {
             table = copyEntries(table, createTable(Math.max(MIN_CAPACITY, 2 * capacity)));
         }
         Parity.addLong(table, 0, 1);
@@ -121,16 +125,24 @@ final class HoldTable {
         return table;
     }
 
-    /** Returns {@code table}, or a smaller one if less than a quarter of it is used. */
-    static long[] shrinkTable(long[] table) {
+    /** Up to 1/32 of the capacity. Otherwise the tables of events that share their carts would all be copied for the same command. */
+    private static int computeStagger(int capacity, int eventSlot) {
+        return (capacity >>> 11) * (eventSlot & 63);
+    }
+
+    /** Returns {@code table}, or a smaller one if about a quarter of it is used, or less. */
+    static long[] shrinkTable(long[] table, int eventSlot) {
         int capacity = getCapacity(table);
         int size = getSize(table);
         if (size == 0 && capacity > MIN_CAPACITY) {
             return EMPTY;
         }
-        return capacity >= MIN_SHRINKING_CAPACITY && size < capacity / 4
-                ? copyEntries(table, createTable(Math.max(MIN_SHRINKING_CAPACITY / 2, 4 * Integer.highestOneBit(size))))
-                : table;
+        if (capacity < MIN_SHRINKING_CAPACITY || size >= capacity / 4 + computeStagger(capacity, eventSlot)) {
+            return table;
+        }
+        return copyEntries(
+                table,
+                createTable(Math.clamp(4L * Integer.highestOneBit(size), MIN_SHRINKING_CAPACITY / 2, capacity / 2)));
     }
 
     private static long[] copyEntries(long[] source, long[] target) {
@@ -187,6 +199,18 @@ final class HoldTable {
     /** Returns false if no deadline is up to {@code nowMs}. */
     static boolean mayHaveExpired(long[] table, long nowMs) {
         return table.length > 0 && Parity.getLong(table, ROOT) <= nowMs;
+    }
+
+    /** Extrapolates from the last entries, which an unfinished pass has not reached. Returns 0 for a small table. */
+    static int estimateExpiredEntries(long[] table, long nowMs) {
+        if (!mayHaveExpired(table, nowMs) || getCapacity(table) < MIN_SAMPLED_CAPACITY) {
+            return 0;
+        }
+        int expiredCount = 0;
+        for (int position = 0; position < SAMPLE_SIZE; position++) {
+            expiredCount += readDeadlineMs(table, table.length - 2 - 2 * position) <= nowMs ? 1 : 0;
+        }
+        return expiredCount * (getCapacity(table) / SAMPLE_SIZE);
     }
 
     /**

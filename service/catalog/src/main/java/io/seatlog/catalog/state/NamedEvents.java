@@ -1,9 +1,13 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CatalogLimits;
+import java.util.stream.IntStream;
 
 /** The events that the current command names, and its effective time: the latest of their times, its owner's and its timestamp. */
 final class NamedEvents {
+    /** Their expiry takes about 5 ms on one thread. */
+    static final int MIN_PARALLEL_HOLDS = 1 << 16;
+
     private final EventTable table;
     private final Occupancy occupancy;
 
@@ -52,9 +56,25 @@ final class NamedEvents {
     /** Brings all events to the effective time, after raising that to {@code minTimeMs}. */
     void advanceTime(long minTimeMs) {
         timeMs = Math.max(timeMs, minTimeMs);
+        if (count > 1 && estimateExpiredHolds() >= MIN_PARALLEL_HOLDS) {
+            occupancy.reclaimInParallel(
+                    IntStream.range(0, count)
+                            .mapToObj(this::getEventAt)
+                            .filter(event -> HoldTable.mayHaveExpired(event.holds, timeMs))
+                            .toList(),
+                    timeMs);
+        }
         for (int index = 0; index < count; index++) {
             occupancy.advanceTime(getEventAt(index), timeMs);
         }
+    }
+
+    private long estimateExpiredHolds() {
+        long holdCount = 0;
+        for (int index = 0; index < count; index++) {
+            holdCount += HoldTable.estimateExpiredEntries(getEventAt(index).holds, timeMs);
+        }
+        return holdCount;
     }
 
     long getTimeMs() {

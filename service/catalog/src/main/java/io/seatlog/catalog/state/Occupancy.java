@@ -1,6 +1,7 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
+import java.util.List;
 
 /**
  * Keeps what events derive from their carts: the taken seats, the cart counts and the deadlines. A held cart takes seats in an event until
@@ -37,20 +38,31 @@ final class Occupancy {
         }
     }
 
+    /** Precedes {@link #advanceTime} for the events of one command, so that their mass expiries take the time of one. */
+    void reclaimInParallel(List<Event> events, long nowMs) {
+        events.forEach(tables.events.changes::markEvent);
+        List<ExpiredRuns> expiries = events.stream()
+                .map(event -> new ExpiredRuns(event, new RemovalQueue(), nowMs, new long[ExpiredRuns.BUFFER_WORDS]))
+                .toList();
+        expiries.parallelStream().forEach(expiry -> expiry.freeRuns(Integer.MAX_VALUE));
+        for (ExpiredRuns expiry : expiries) {
+            writer.removalQueue.takeEntries(expiry.removalQueue);
+            countExpiry(expiry);
+        }
+    }
+
     /** Frees the seats whose deadline is not after {@code nowMs}; see {@link HoldTable#removeExpiredEntries}. */
     int reclaimExpiredHolds(Event event, long nowMs, int maxBlockCount) {
-        int oldSize = HoldTable.getSize(event.holds);
-        var expiredRuns = new ExpiredRuns(event.getSeats(), writer.removalQueue, nowMs, expiryBuffer);
-        int blockCount = HoldTable.removeExpiredEntries(event.holds, nowMs, maxBlockCount, expiredRuns);
-        int cartCount = expiredRuns.finishExpiry();
-        event.addCartCounts(-cartCount, -cartCount);
-        countHolds(event, -cartCount, HoldTable.getSize(event.holds) - oldSize);
-        // A pass that has stopped early leaves the entries in one part of the table, which would overfill a smaller
-        // one.
-        if (!HoldTable.mayHaveExpired(event.holds, nowMs)) {
-            tables.events.setHolds(event, HoldTable.shrinkTable(event.holds));
-        }
+        var expiry = new ExpiredRuns(event, writer.removalQueue, nowMs, expiryBuffer);
+        int blockCount = expiry.freeRuns(maxBlockCount);
+        countExpiry(expiry);
         return blockCount;
+    }
+
+    private void countExpiry(ExpiredRuns expiry) {
+        expiry.event.addCartCounts(-expiry.cartCount, -expiry.cartCount);
+        countHolds(expiry.event, -expiry.cartCount, -expiry.runCount);
+        tables.events.setHolds(expiry.event, expiry.remainingHolds);
     }
 
     /** Frees all seats of a held cart that has not expired. */
@@ -75,7 +87,9 @@ final class Occupancy {
             int runCount = 0;
             for (runs.startCart(); runs.findNextRun(event, cart); runCount++) {
                 tables.events.setHolds(
-                        event, HoldTable.addHold(event.holds, runs.createKey(cart), runs.createValue(cart.deadlineMs)));
+                        event,
+                        HoldTable.addHold(
+                                event.holds, event.getSlot(), runs.createKey(cart), runs.createValue(cart.deadlineMs)));
             }
             countHolds(event, 1, runCount);
         }
@@ -95,7 +109,7 @@ final class Occupancy {
             HoldTable.removeHold(event.holds, runs.createKey(cart), runs.createValue(cart.deadlineMs));
         }
         countHolds(event, -1, -runCount);
-        tables.events.setHolds(event, HoldTable.shrinkTable(event.holds));
+        tables.events.setHolds(event, HoldTable.shrinkTable(event.holds, event.getSlot()));
     }
 
     /** Precedes the change of the cart's own deadline. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.seatlog.catalog.CatalogCommand.ArchiveEvent;
 import io.seatlog.catalog.CatalogCommand.CreateEvent;
 import io.seatlog.catalog.CatalogCommand.Hold;
+import io.seatlog.catalog.CatalogCommand.Purchase;
 import io.seatlog.catalog.CatalogCommand.ReadEvent;
 import io.seatlog.catalog.CatalogView.CartSummary;
 import io.seatlog.catalog.CatalogView.EventSummary;
@@ -16,6 +17,7 @@ import io.seatlog.catalog.Item;
 import io.seatlog.catalog.ReadBudget;
 import io.seatlog.catalog.Section;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +76,25 @@ class BoundedWorkTest extends CatalogDriver {
         assertThat(executeOnCart(createHold(CART_COUNT + 1, 1, bestSeats(1, 50)))
                         .items())
                 .containsExactly(namedSeats(1, 0, 50));
+    }
+
+    @Test
+    void aCommandReclaimsSeveralEventsInParallelLikeOneAfterAnother() {
+        int cartCount = NamedEvents.MIN_PARALLEL_HOLDS / 2;
+        List<Long> eventIds = LongStream.rangeClosed(2, 9).boxed().toList();
+        eventIds.forEach(id -> expect(OK, new CreateEvent(id, List.of(Section.createSeated(cartCount, 50)))));
+        List<Item> items = eventIds.stream().map(id -> bestSeats(id, 1)).toList();
+        for (int cartId = 1; cartId <= cartCount; cartId++) {
+            expect(OK, new Hold(cartId, cartId, cartId <= 100 ? DAY_MS : TTL_MS, items));
+        }
+        nowMs += TTL_MS;
+        assertThat(executeOnCart(new Hold(cartCount + 1, 1, DAY_MS, items)).items())
+                .isEqualTo(eventIds.stream().map(id -> namedSeats(id, 100, 1)).toList());
+        expect(OK, new Purchase(7, 7, eventIds, 0));
+        eventIds.forEach(id -> assertThat(getCounts(id, 0)).containsExactly(cartCount - 101, 100, 1, 0));
+        // The sweep would not find the carts in one step.
+        catalog.onWatermarkAdvanced((nowMs + 2 * Cart.GRACE_MS) * 1000);
+        assertThat(catalog.getTotals().cartCount()).isEqualTo(101);
     }
 
     private boolean isSummaryFree() {

@@ -16,6 +16,7 @@ class HoldTableTest {
     }
 
     private long[] table = HoldTable.EMPTY;
+    private int eventSlot;
 
     /** Few IDs give long clusters, equal entries, and clusters that wrap around the table's end. */
     @Test
@@ -53,7 +54,7 @@ class HoldTableTest {
                     .isBetween(1, maxBlockCount);
         }
         assertThat(visited).containsExactlyInAnyOrderElementsOf(expired);
-        table = HoldTable.shrinkTable(table);
+        table = HoldTable.shrinkTable(table, eventSlot);
         assertThat(HoldTable.getSize(table)).isEqualTo(entries.size());
     }
 
@@ -66,14 +67,36 @@ class HoldTableTest {
         assertThat(HoldTable.removeExpiredEntries(table, 10, Integer.MAX_VALUE, (_, _) -> {}))
                 .isLessThanOrEqualTo(capacity / 8);
         assertThat(HoldTable.getSize(table)).isEqualTo(100);
-        assertThat(Long.BYTES * HoldTable.shrinkTable(table).length)
+        assertThat(Long.BYTES * HoldTable.shrinkTable(table, eventSlot).length)
                 .isLessThanOrEqualTo(100 * HoldTable.MAX_BYTES_PER_HOLD);
+    }
+
+    @Test
+    void theLargeTablesOfOneCartsEventsChangeTheirSizeForDifferentCarts() {
+        List<Integer> growthSizes = new ArrayList<>();
+        List<Integer> shrinkSizes = new ArrayList<>();
+        for (eventSlot = 1; eventSlot <= 64; eventSlot++) {
+            table = HoldTable.EMPTY;
+            List<Entry> entries = new ArrayList<>();
+            while (HoldTable.getCapacity(table) < 4_096) {
+                entries.add(addEntry(entries.size(), 0, 1));
+            }
+            growthSizes.add(entries.size());
+            while (HoldTable.getCapacity(table) == 4_096) {
+                Entry entry = entries.removeLast();
+                HoldTable.removeHold(table, entry.key, entry.value);
+                table = HoldTable.shrinkTable(table, eventSlot);
+            }
+            shrinkSizes.add(entries.size());
+        }
+        assertThat(growthSizes).doesNotHaveDuplicates();
+        assertThat(shrinkSizes).doesNotHaveDuplicates();
     }
 
     private Entry addEntry(long cartId, int offset, long deadlineMs) {
         long run = PackedItem.packItem(0, offset, 1, 0);
         var entry = new Entry(HoldTable.createKey(cartId, run, 0), HoldTable.createValue(deadlineMs, run, 0));
-        table = HoldTable.addHold(table, entry.key, entry.value);
+        table = HoldTable.addHold(table, eventSlot, entry.key, entry.value);
         return entry;
     }
 }

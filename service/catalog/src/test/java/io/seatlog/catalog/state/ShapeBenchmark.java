@@ -11,14 +11,13 @@ import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.Section;
 import io.seatlog.catalog.SoldCart;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Prints the CPU time of the most expensive commands, reads and cleanup steps. See journal/unbounded-work.md.
+ * Prints the duration of the most expensive commands, reads and cleanup steps. See journal/unbounded-work.md.
  *
  * <p>Arguments: {@code expiry CARTS EVENTS ITEMS_PER_EVENT STRIDE}, {@code list CARTS}, or {@code rows ROW_LENGTH}.
  */
@@ -142,8 +141,8 @@ final class ShapeBenchmark {
     }
 
     private static long measureNanos(Runnable action) {
-        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        long startNanos = System.nanoTime();
         action.run();
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+        return System.nanoTime() - startNanos;
     }
 }

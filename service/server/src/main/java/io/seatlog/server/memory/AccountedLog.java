@@ -6,6 +6,7 @@ import io.seatlog.catalog.ResultCodec;
 import io.seatlog.catalog.state.Catalog;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
+import io.seatlog.command.Command;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Submits only the commands whose memory it has reserved in a {@link MemoryAccount}. */
+/** Submits only the commands whose memory it has reserved in a {@link MemoryAccount}, and whose work in a {@link BlockLimiter}. */
 public final class AccountedLog implements CommandLog {
     /** The log's own reserve per command covers the results of commands on events, so no flood of carts delays an archive. */
     private static final int MAX_UNRESERVED_RESULT_BYTES =
@@ -40,6 +41,7 @@ public final class AccountedLog implements CommandLog {
     private final Function<Batch, CompletableFuture<Results>> findResults;
     private final Catalog catalog;
     private final MemoryAccount account;
+    private final BlockLimiter blockLimiter = new BlockLimiter();
     private final Queue<UnsettledGrowth> unsettledGrowth = new ConcurrentLinkedQueue<>();
 
     /** @param findResults see {@link io.seatlog.replica.Replica#findResults} */
@@ -75,9 +77,11 @@ public final class AccountedLog implements CommandLog {
             return;
         }
         releaseSettledGrowth();
-        Reservation reservation = reserveMemory(reader, isRetry);
-        var target = new ReleasingListener(reservation, commands.commandCount(), listener);
+        var blocks = new BlockReservation();
+        Reservation reservation = reserveMemory(reader, isRetry, blocks);
+        var target = new ReleasingListener(reservation, blocks.work, commands.commandCount(), listener);
         BitSet refused = reservation.refusedIndexes();
+        refused.or(blocks.refusedIndexes);
         BitSet oversized = reservation.oversizedIndexes();
         if (refused.isEmpty() && oversized.isEmpty()) {
             forwardCommands(commands, target, isRetry);
@@ -120,12 +124,13 @@ public final class AccountedLog implements CommandLog {
         }
     }
 
-    private Reservation reserveMemory(BatchReader reader, boolean isRetry) {
+    private Reservation reserveMemory(BatchReader reader, boolean isRetry, BlockReservation blocks) {
         long[] growthBytes = new long[reader.getBatch().commandCount()];
         int[] resultBytes = new int[growthBytes.length];
         for (int index = 0; index < growthBytes.length; index++) {
             CatalogOperation operation = CommandCodec.findOperation(reader.moveTo(index));
-            if (operation != null) {
+            boolean isBlock = operation == CatalogOperation.BLOCK || operation == CatalogOperation.UNBLOCK;
+            if (operation != null && (!isBlock || blocks.tryAddCommand(index, reader))) {
                 int maxBytes = ResultCodec.computeMaxResultBytes(
                         operation, reader.readPayload().getRemaining());
                 resultBytes[index] = maxBytes > MAX_UNRESERVED_RESULT_BYTES ? maxBytes : 0;
@@ -162,13 +167,28 @@ public final class AccountedLog implements CommandLog {
         }
     }
 
+    private final class BlockReservation {
+        final BitSet refusedIndexes = new BitSet(0);
+        long work;
+
+        boolean tryAddCommand(int index, Command command) {
+            long commandWork = BlockLimiter.computeWork(command);
+            boolean isReserved = blockLimiter.tryReserveWork(commandWork);
+            work += isReserved ? commandWork : 0;
+            refusedIndexes.set(index, !isReserved);
+            return isReserved;
+        }
+    }
+
     private final class ReleasingListener implements Consumer<Results> {
         private final Reservation reservation;
+        private final long blockWork;
         private final Consumer<Results> listener;
         private int unansweredCount;
         private boolean hasUnknownOutcome;
 
-        ReleasingListener(Reservation reservation, int commandCount, Consumer<Results> listener) {
+        ReleasingListener(Reservation reservation, long blockWork, int commandCount, Consumer<Results> listener) {
+            this.blockWork = blockWork;
             this.reservation = reservation;
             this.listener = listener;
             unansweredCount = commandCount;
@@ -186,6 +206,9 @@ public final class AccountedLog implements CommandLog {
         }
 
         private void releaseReservation() {
+            if (blockWork > 0) {
+                blockLimiter.releaseWork(blockWork);
+            }
             account.releaseMemory(hasUnknownOutcome ? 0 : reservation.growthBytes(), reservation.resultBytes());
             if (hasUnknownOutcome && reservation.growthBytes() > 0) {
                 Map<Metric, Long> metrics = log.getStatus().metrics();

@@ -30,6 +30,7 @@ import io.seatlog.command.Results;
 import io.seatlog.command.ResultsBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -192,6 +193,20 @@ class AccountedLogTest {
         assertThat(executeCommands(createBlock(0), createBlock(62), new ArchiveEvent(EVENT, 0)))
                 .containsExactly(EXECUTED, OVERLOADED, EXECUTED);
         assertThat(gate.getStatus().notices()).isEmpty();
+    }
+
+    @Test
+    void blocksInFlightAreChargedByTheirSeats() {
+        createLargeEvent();
+        executeCommands(createBlock(0));
+        var large = new Block(EVENT, 0, "c0", List.of(Item.ofSeats(EVENT, 0, 0, 1_000_000)));
+        assertThat(executeCommands(Collections.nCopies(1_000, createBlock(0)).toArray(Block[]::new)))
+                .containsOnly(EXECUTED);
+        List<Outcome> outcomes =
+                submitCommands(Collections.nCopies(1_000, large).toArray(Block[]::new));
+        assertThat(executeCommands(large, createHold(1, 1))).containsExactly(OVERLOADED, EXECUTED);
+        assertThat(Collections.frequency(outcomes, EXECUTED)).isEqualTo(BlockLimiter.MAX_WORK / 1_000_000);
+        assertThat(executeCommands(large)).containsExactly(EXECUTED);
     }
 
     @Test
