@@ -134,14 +134,17 @@ final class CartEpisode {
             case REFUND -> new Refund(cartId, read.owner, cart.events(), 0);
             case TRANSFER -> new Transfer(cartId, read.owner, cart.events(), cart.version(), read.owner ^ 1);
             case SCAN -> new Scan(cartId, read.owner, cart.events(), 0, item.event());
-            case EXCHANGE ->
-                new Exchange(
+            case EXCHANGE -> {
+                List<Item> items = drawItems(item);
+                // A seat that the cart keeps needs no channel.
+                yield new Exchange(
                         cartId,
                         read.owner,
                         cart.events(),
                         cart.version(),
-                        random.nextBoolean() ? channel : "",
-                        drawItems(item));
+                        items.equals(List.of(item)) ? "" : channel,
+                        items);
+            }
             default -> new ReadCart(cartId, read.owner, cart.events());
         };
     }

@@ -3,6 +3,7 @@ package io.seatlog.server.feed;
 import static io.seatlog.server.feed.FeedFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.seatlog.api.CartColumnReader;
 import io.seatlog.api.ChangeBatch;
@@ -34,12 +35,17 @@ class EventSeatQueryTest {
     private FeedFixture replica;
 
     @BeforeEach
-    void holdSeat(@TempDir Path directory) {
+    void holdSeat(@TempDir Path directory) throws InterruptedException {
         replica = new FeedFixture(directory, 1 << 20);
         replica.executeCommand(
                 SECOND,
                 new CatalogCommand.CreateEvent(7, List.of(Section.createSeated(40, 10), Section.createGeneral(5))));
         replica.executeCommand(2 * SECOND, new CatalogCommand.Hold(9, 42, 60_000, SEAT));
+        replica.advanceWatermark(2 * SECOND);
+        // Ownership needs the files, which another thread opens.
+        while (catchThrowable(replica.feed::getSegmentMap) != null) {
+            Thread.sleep(5);
+        }
     }
 
     @AfterEach
