@@ -17,4 +17,4 @@ The buyer's count of transferred seats is still lost, and named. A cart that mix
 
 **Cost.** The flag needs cluster version 2. The export holds 8 bytes more per cart.
 
-**Test.** `ExportImportPropertyTest`. The earlier test had one catalog, whose only transfer went to an owner without seats.
+**Test.** `ExportImportPropertyTest`. At first it missed the old rule for blocks, since random commands almost never take a whole channel; it now does that on purpose. The earlier test had one catalog, whose only transfer went to an owner without seats.

@@ -96,7 +96,21 @@ class ExportImportPropertyTest {
             source.onWatermarkAdvanced((nowMs - 1) * 1000);
             if (random.nextInt(50) == 0) {
                 repeatCartId(random.nextLong(1, 10));
+            } else if (random.nextInt(100) == 0) {
+                takeWholeChannel(random.nextBoolean(), random.nextBoolean());
             }
+        }
+    }
+
+    /** No view shows such a channel. */
+    private void takeWholeChannel(boolean isSeated, boolean isSold) {
+        long eventId = Math.max(1, source.listEventIds().length);
+        List<Item> items = List.of(isSeated ? Item.ofSeats(eventId, 0, 1, 1) : Item.ofCount(eventId, 1, 1));
+        long cartId = ++lastProbeId;
+        source.executeCommand(new CatalogCommand.Block(eventId, 0, "whole", items), nowMs, nowMs);
+        source.executeCommand(new Hold(cartId, cartId, DAY_MS / 2, "whole", 0, items), nowMs, nowMs);
+        if (isSold) {
+            source.executeCommand(new CatalogCommand.Purchase(cartId, cartId, List.of(eventId), 0), nowMs, nowMs);
         }
     }
 
