@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: seatlog
-  version: 0.5.0
+  version: 0.6.0
   description: >-
     Every replica serves every operation. A response without the header Seatlog-Response is a proxy's, and means that the
     outcome is unknown, whatever its status. Retry with the same requestId on any replica. The scope admin includes all others.
