@@ -87,7 +87,7 @@ class DocumentedCommandsTest {
 
     /** These pages never set SEATLOG_CONFIG. */
     @ParameterizedTest
-    @ValueSource(strings = {"deployment.md", "operations.md"})
+    @ValueSource(strings = {"deployment.md", "membership.md", "operations.md"})
     void runbookCommandsNameTheirCluster(String page) throws IOException {
         String text = Files.readString(Manual.ROOT.resolve("docs").resolve(page));
         Stream.concat(
