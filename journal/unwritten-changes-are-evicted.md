@@ -31,7 +31,17 @@ A block leaves memory only when this disk or f+1 peers have it. At the capacity 
 `FeedGate` refuses retries at three quarters, so that hedges do not stop reads. A replica that is told to stop discards the sequencer's further output instead of waiting; its log still has those commands.
 Only retention raises the floor, see [where the history starts](feed-history-start.md).
 
-**Cost.** None below a quarter of the capacity. A burst above it now runs at the speed of the feed's disk. While too few disks write, an unknown outcome can stay unknown until they do.
+**Cost.** A burst above the capacity now runs at the speed of the feed's disk. While too few disks write, an unknown outcome can stay unknown until they do.
+`bin/bench-feed seats 15000000`, three alternating runs on 24 cores with a load average near 80, with all of this release's changes to the feed:
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Sequencer, ns per command | 116, 91, 104 | 141, 150, 118 |
+| Writer, ns per command | 103, 73, 82 | 126, 127, 93 |
+| Durable commands, million/s | 5.0, 4.7, 5.1 | 9.3, 5.9, 9.0 |
+| A seat's owner, median ms | 0.8, 0.9, 0.8 | 1.6, 2.6, 1.4 |
+
+A backlog of a quarter now wakes the writer at once. The higher CPU time was not traced.
 
 ## Tests
 
