@@ -8,7 +8,7 @@
 Rejecting every line break was simpler, but would refuse notes and addresses that 0.5.0 loaded. With commas, a row may not be longer than the header, and a shorter one may not have `2,500` across two fields.
 `CsvIntegers` accepts a formatted number only where a double or a spreadsheet keeps it exact. The check also finds overlapping carts, oversold general admission and unequal limits, before an event's ID is taken.
 
-**Cost.** One bit per seat during the check. A trailing comma that the header lacks is now an error.
+**Cost.** One bit per seat during the check. `--check` of 3 million carts takes 2.6 to 3.1 s instead of 1.9 to 2.3, in three alternating runs on a busy machine. A trailing comma that the header lacks is now an error.
 
 **Limit.** A row that both omits a trailing field and has an unquoted thousands separator has the header's length, and can be a valid row with other values.
 
