@@ -17,12 +17,14 @@ import io.seatlog.catalog.Item;
 import io.seatlog.catalog.ReadBudget;
 import io.seatlog.catalog.Section;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** No command, read or step of the cleanup does work in proportion to the carts that clients have accumulated. */
+/** The work of commands, reads and cleanup steps, once clients have accumulated many carts. */
 class BoundedWorkTest extends CatalogDriver {
     private static final int CART_COUNT = 60_000;
 
@@ -95,6 +97,38 @@ class BoundedWorkTest extends CatalogDriver {
         // The sweep would not find the carts in one step.
         catalog.onWatermarkAdvanced((nowMs + 2 * Cart.GRACE_MS) * 1000);
         assertThat(catalog.getTotals().cartCount()).isEqualTo(101);
+    }
+
+    @Test
+    void readsDuringTheReclaimingOfAnIdleEventSeeAllSeatsFree() {
+        holdAllSeats();
+        nowMs += TTL_MS;
+        long readMs = nowMs;
+        CompletableFuture<Void> cleanup = CompletableFuture.runAsync(() -> LongStream.range(0, 2_000)
+                .forEach(stepMs -> catalog.onWatermarkAdvanced((readMs + stepMs / 10) * 1000)));
+        do {
+            assertThat(catalog.findSectionMap(1, 0, readMs).orElseThrow().states())
+                    .containsOnly(0);
+        } while (!cleanup.isDone());
+        cleanup.join();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/unbounded-work.md", withExceptions = AssertionError.class)
+    void aCommandDirectlyAfterAMassExpiryFreesOnlyWhatItNeeds() {
+        var tables = new CatalogTables(CART_COUNT, () -> {});
+        Occupancy occupancy = new Lane(tables, 0, () -> {}).occupancy;
+        Event event = tables.events.getOrCreateEvent(1);
+        tables.events.setLayout(event, List.of(Section.createSeated(CART_COUNT, 50)));
+        var cart = new Cart();
+        for (int offset = 0; offset < CART_COUNT; offset++) {
+            cart.startHold(offset + 1, 1, nowMs, nowMs + TTL_MS, 0);
+            cart.items[cart.itemCount++] = PackedItem.packItem(event.getSlot(), offset, 1, 0);
+            event.getSeats().changeItem(cart.items[0], false, true);
+            occupancy.addCart(event, cart);
+        }
+        occupancy.advanceTime(event, nowMs + TTL_MS);
+        assertThat(CART_COUNT - HoldTable.getSize(event.holds)).isLessThan(CART_COUNT / 2);
     }
 
     private boolean isSummaryFree() {
