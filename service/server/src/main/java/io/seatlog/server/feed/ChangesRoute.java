@@ -3,6 +3,7 @@ package io.seatlog.server.feed;
 import static io.seatlog.server.submission.InvalidInputException.quoteText;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFilter;
@@ -35,6 +36,9 @@ final class ChangesRoute {
     private static final int MAX_PART_BYTES = 1 << 20;
 
     private static final long MAX_SCAN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Twice the lag up to which a replica is SERVING, so that a failover of the cluster ends no request. */
+    private static final long MAX_HEAD_STALENESS_MILLIS = 5_000;
 
     private final FeedQueries queries;
     private final QueryRunner runner;
@@ -148,7 +152,21 @@ final class ChangesRoute {
             if (!isAtCursor) {
                 return body.size() == 0 ? null : new BodyPart(takeBody(), () -> runner.runQuery(this));
             }
+            if (changeCount == 0 && !hasMore) {
+                requireCurrentHead();
+            }
             return changeCount == 0 && System.nanoTime() - waitDeadlineNanos < 0 ? null : finishBody(hasMore);
+        }
+
+        /** An empty page would keep a consumer on a replica that is cut off. */
+        private void requireCurrentHead() throws StatusException {
+            long stalenessMillis = queries.host.computeStalenessMillis();
+            if (stalenessMillis > MAX_HEAD_STALENESS_MILLIS) {
+                throw Status.UNAVAILABLE
+                        .withDescription("the replica has no further change, but is " + stalenessMillis
+                                + " ms stale; expected at most " + MAX_HEAD_STALENESS_MILLIS)
+                        .asException();
+            }
         }
 
         /** Returns false at the head of the feed. It stops before a cursor only after a whole part. */
