@@ -83,9 +83,10 @@ class IncompleteInputTest extends SmallReplicaFixture {
         assertThat(client.isConnected()).isTrue();
     }
 
-    /** gRPC for Node.js ends a call with a frame of its own. The last case has as many calls as a connection can. */
+    /** gRPC for Node.js ends a call with a frame of its own. The second case has as many calls as a connection can,
+     * and the third those that a client has started after it has seen others end. */
     @ParameterizedTest
-    @ValueSource(ints = {3000, 32_768})
+    @ValueSource(ints = {3000, 32_768, 33_000})
     void answersEveryUnaryCallOfABurst(int callCount) throws IOException {
         byte[] command = Command.newBuilder()
                 .setRequestId(RequestIds.createRequestId().toString())

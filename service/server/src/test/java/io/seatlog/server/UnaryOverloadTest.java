@@ -13,15 +13,19 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.seatlog.api.Command;
 import io.seatlog.api.GetSeatRequest;
+import io.seatlog.api.GetSeatsRequest;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.Operation;
 import io.seatlog.api.Result;
 import io.seatlog.api.Seat;
+import io.seatlog.api.SeatList;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.Status;
 import io.seatlog.server.grpc.GrpcSeatService;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
@@ -102,6 +106,31 @@ class UnaryOverloadTest extends FrontEndFixture {
         } finally {
             client.shutdownNow();
         }
+    }
+
+    @Test
+    void refusesLongSeatListsWhileManyReadsAreOpen() throws Exception {
+        var request = GetSeatsRequest.newBuilder()
+                .addAllSeats(Collections.nCopies(1024, 1))
+                .build();
+        var futureStub = SeatLogGrpc.newFutureStub(channel);
+        log.deferResults();
+        List<Future<SeatList>> reads = new ArrayList<>();
+        for (int count = 1; count <= 128; count++) {
+            reads.add(futureStub.getSeats(request));
+            long expectedCount = count * 1024L;
+            waitUntil(() -> log.getSubmittedCount() == expectedCount);
+        }
+
+        reads.add(futureStub.getSeats(GetSeatsRequest.newBuilder().addSeats(1).build()));
+        assertThatThrownBy(() -> stub.withDeadlineAfter(Duration.ofSeconds(30)).getSeats(request))
+                .hasMessage("RESOURCE_EXHAUSTED: OVERLOADED");
+
+        log.releaseResults();
+        for (Future<SeatList> read : reads) {
+            assertThat(read.get().getSeatsList()).isNotEmpty();
+        }
+        assertThat(stub.getSeats(request).getSeatsCount()).isEqualTo(1024);
     }
 
     private static Command createHold(int seat, long owner) {

@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * control bounds none of them in total. See journal/incomplete-input.md. Confined to the connection's event loop.
  */
 public final class GrpcConnectionUsage extends ChannelDuplexHandler {
+    /** What the replica advertises. A client lets further calls wait. */
+    public static final int MAX_CALLS_PER_CONNECTION = 32_768;
+
     // The heap objects of an HTTP/2 stream, of its gRPC call, and of a queued write.
     private static final long STREAM_BYTES = 512;
     private static final long CALL_BYTES = 1536;
@@ -263,6 +266,16 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
 
         private int getWindowUpdateCount(Http2Stream stream) {
             return Objects.requireNonNullElse(stream.<Integer>getProperty(windowUpdateCountKey), 0);
+        }
+
+        /**
+         * Netty has just begun to enforce the advertised limit, and would end the connection at the DATA frame of a stream
+         * beyond it. A client can replace each of its streams before that has closed here.
+         */
+        @Override
+        public void onSettingsAckRead(ChannelHandlerContext context) throws Http2Exception {
+            streams.remote().maxActiveStreams(2 * MAX_CALLS_PER_CONNECTION);
+            super.onSettingsAckRead(context);
         }
 
         @Override
