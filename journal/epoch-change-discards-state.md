@@ -20,6 +20,7 @@ that it lacked the state, and no start read the earlier records again. The comma
   My first condition for "may have" was the decided watermark. That is too strict: a peer's snapshot can reflect instances that are undecided here.
 - A start executes the earlier records if they are decided through the end, whatever the log says. That recovers the directories that 0.5.0 has left.
 - The offline backup executes epoch by epoch (`OfflineEpochExecutor`). It had refused every directory without a snapshot of its last epoch.
+  It fails if a log says that it has the state but does not yield it. The simulator takes such a backup at every start of an epoch.
 - `EpochStatus.has_state` says that the executor has passed the epoch's start, and the command line counts only that.
 
 **Cost.** A replica that restarts during a change joins the next epoch after its restore. It could not have executed sooner, but it could have voted.

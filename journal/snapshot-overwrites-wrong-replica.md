@@ -37,7 +37,7 @@ The laggard compares them before it installs a snapshot. It stops if a quorum co
 
 **Cost.** Snapshot format 6, with up to 16 KB per coordinator, and one map entry per executed batch. Clusters of version 1 keep format 5, and the gap.
 
-**Tests.** In `DivergenceTest`, `replicaThatCrashesBeforeTheCheckpointOfItsWrongResultStops`, which had been expected to fail, and the two after it.
+**Tests.** In `DivergenceTest`, `replicaThatCrashesBeforeTheCheckpointOfItsWrongResultStops`, which had been expected to fail, `replicaThatIsCutOffBeforeTheCheckpointOfItsWrongResultStops` and `replicaKeepsTheStateOfItsLastWrongResultUntilAQuorumDecides`.
 
 **What remains.** A fault that is only in memory ends with a crash, and the replay gives the right result. If the crash directly follows the wrong answer, only the client has seen it,
 so no fix exists short of a sync or a peer's confirmation before each answer. `replicaWhoseFaultInMemoryEndsWithItsCrashStops` is expected to fail.

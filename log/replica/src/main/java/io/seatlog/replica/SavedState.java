@@ -103,8 +103,8 @@ public final class SavedState {
         return FileDisk.openForReading(dataDirectory);
     }
 
-    /** Applies the checks of a start, except those of the position marker. */
-    private static StoredEpochs readFiles(Disk disk, CoreConfig config) {
+    /** Applies the checks of a start, except those of the position marker. {@code config} is that of the first epoch. */
+    public static StoredEpochs readFiles(Disk disk, CoreConfig config) {
         var decoder = new EnvelopeDecoder(config.getReplicaCount());
         var replay = new LogReplay(
                 config,

@@ -177,6 +177,16 @@ class EpochReplayTest {
                         ".*laggard is in epoch 1, but that of .*second in epoch 2; leave out the earlier one");
     }
 
+    @Test
+    void backupFailsRatherThanOmitTheCommandsOfAnEpochThatHadItsState() {
+        writeLog(
+                "replica",
+                log -> log.commitCommand().commitSeal().startEpoch(true).commitCommand());
+
+        assertThatThrownBy(() -> replayLogs("replica"))
+                .hasMessageContaining("has served in epoch 2, but its files do not determine");
+    }
+
     private static LogWriter startSecondEpoch(LogWriter log) {
         return log.commitCommand().commitSeal().reachEnd().startEpoch(true);
     }

@@ -1,5 +1,7 @@
 package io.seatlog.simulator;
 
+import io.seatlog.applier.CommandApplier;
+import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.Epoch;
@@ -12,15 +14,19 @@ import io.seatlog.command.chunk.ChunkStore.WritePace;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.OfflineEpochExecutor;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
+import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Seal;
 import io.seatlog.core.protocol.runtime.Output;
+import io.seatlog.model.RandomCommands;
 import io.seatlog.replica.ReplicaStorage;
+import io.seatlog.replica.SavedState;
 import io.seatlog.replica.pipeline.DurableStore;
 import io.seatlog.replica.pipeline.Pipeline;
 import java.util.ArrayList;
@@ -36,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class EpochProcess extends SimulatedProcess {
     final Pipeline pipeline;
 
+    private final CoreConfig firstConfig;
     private final EpochObserver observer;
     private final Network network;
     private final EnvelopeDecoder decoder;
@@ -46,6 +53,7 @@ final class EpochProcess extends SimulatedProcess {
 
     EpochProcess(Machine machine, CoreConfig config, EpochObserver observer, Network network) {
         super(machine);
+        firstConfig = config;
         this.observer = observer;
         this.network = network;
         Scenario scenario = context.scenario();
@@ -149,6 +157,25 @@ final class EpochProcess extends SimulatedProcess {
         observer.epochs.onExecutorInput(machine.index, inputEpoch, input);
     }
 
+    private void checkOfflineBackup(Epoch epoch) {
+        var inventory = new Inventory(context.scenario().seatCount(), RandomCommands.CATALOG_SEATS);
+        StateMachine stateMachine = observer.executions.getCatalog() == null ? inventory.getSeats() : inventory;
+        var executor = new OfflineEpochExecutor(
+                firstConfig.getEpoch(),
+                stateMachine,
+                new CommandApplier(stateMachine, firstConfig.retryWindowMicros()),
+                false);
+        executor.executeEpochs(List.of(SavedState.readFiles(machine.disk.copy(), firstConfig)));
+        if (executor.getWatermark() < epoch.startMicros()) {
+            throw new Violation(
+                    Violation.Property.SEAL,
+                    "an offline backup of R%d ends at %d, before epoch %d",
+                    machine.index,
+                    executor.getWatermark(),
+                    epoch.number());
+        }
+    }
+
     /** Gives the {@link ExecutionChecker} member IDs in place of indexes. */
     private final class ObservingListener implements ExecutionListener {
         final ExecutionChecker.ReplicaView view;
@@ -213,7 +240,12 @@ final class EpochProcess extends SimulatedProcess {
         @Override
         public void syncLog() {
             store.syncLog();
-            unsyncedRecords.forEach(record -> observer.onRecordSynced(machine, record));
+            for (Envelope record : unsyncedRecords) {
+                observer.onRecordSynced(machine, record);
+                if (record.messages().getFirst() instanceof Message.EpochStarted started && started.hasState()) {
+                    checkOfflineBackup(started.seal().successor());
+                }
+            }
             unsyncedRecords.clear();
         }
 

@@ -20,7 +20,8 @@ class EpochSweepTest {
                         Event.LEARNER_FOUNDED,
                         Event.STARTED_WITHOUT_FOUNDING,
                         Event.STARTED_WITHOUT_STATE,
-                        EpochFaults.Sequence.CRASH_DURING_CHANGE))
+                        EpochFaults.Sequence.CRASH_DURING_CHANGE,
+                        EpochFaults.Sequence.ROLLBACK_AFTER_GROWTH))
                 .allMatch(event -> sweep.getCoverage().getCounts().getOrDefault(event, 0L) > 0);
     }
 }

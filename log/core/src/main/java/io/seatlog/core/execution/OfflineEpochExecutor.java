@@ -71,6 +71,13 @@ public final class OfflineEpochExecutor {
     private void executeEpoch(long number, List<StoredEpochs> directories) {
         Seal seal = findOpeningSeal(number, directories);
         boolean continuesState = seal != null && number == epoch.number() + 1 && watermark == seal.getEndMicros();
+        for (StoredEpochs directory : directories) {
+            checkArgument(
+                    continuesState || !directory.needsEarlierEpoch(number),
+                    "%s has served in epoch %s, but its files do not determine the state at its start; leave it out, or add other directories",
+                    directory.name(),
+                    number);
+        }
         // Without the state at the start of the epoch, a replica has acknowledged nothing in it.
         List<StoredEpochs> sources = directories.stream()
                 .filter(directory -> continuesState || directory.getSnapshotEpochNumber() == number)

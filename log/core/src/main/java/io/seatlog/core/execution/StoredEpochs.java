@@ -29,7 +29,16 @@ public record StoredEpochs(String name, @Nullable Snapshot snapshot, NavigableMa
         if (epochNumber == getSnapshotEpochNumber()) {
             return snapshot == null ? null : snapshot.epochState().openingSeal();
         }
-        return ((Message.EpochStarted) listRecords(epochNumber).getFirst()).seal();
+        return getStart(epochNumber).seal();
+    }
+
+    /** Whether the replica has entered the epoch with its state, and has no snapshot of it. */
+    boolean needsEarlierEpoch(long epochNumber) {
+        return epochNumber != getSnapshotEpochNumber() && getStart(epochNumber).hasState();
+    }
+
+    private Message.EpochStarted getStart(long epochNumber) {
+        return (Message.EpochStarted) listRecords(epochNumber).getFirst();
     }
 
     List<Message> listRecords(long epochNumber) {

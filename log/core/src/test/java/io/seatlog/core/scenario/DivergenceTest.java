@@ -179,7 +179,7 @@ class DivergenceTest extends DivergenceScenario {
 
     @Test
     void replicaThatCrashesBeforeTheCheckpointOfItsWrongResultStops() {
-        startWithWrongAnswer();
+        startWithWrongAnswer(Epoch.SECOND_CLUSTER_VERSION);
         crashReplicas(R4);
         runCommands(6 * SECOND);
         // The peers then know its last instances only from their snapshots.
@@ -192,8 +192,22 @@ class DivergenceTest extends DivergenceScenario {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "snapshots of cluster version 1 have no instance sums",
+            withExceptions = AssertionError.class)
+    void replicaOfTheFirstClusterVersionThatCrashesBeforeTheCheckpointOfItsWrongResultStops() {
+        startWithWrongAnswer(Epoch.FIRST_CLUSTER_VERSION);
+        crashReplicas(R4);
+        runCommands(6 * SECOND);
+
+        getReplica(R4).startProcess();
+
+        requireDivergenceWithOwnState(R4);
+    }
+
+    @Test
     void replicaThatIsCutOffBeforeTheCheckpointOfItsWrongResultStops() {
-        startWithWrongAnswer();
+        startWithWrongAnswer(Epoch.SECOND_CLUSTER_VERSION);
         long healingTime = cluster.getTime() + 6 * SECOND;
         cluster.addDropRule(
                 packet -> cluster.getTime() < healingTime && (packet.sender() == R4 || packet.receiver() == R4));
@@ -205,7 +219,7 @@ class DivergenceTest extends DivergenceScenario {
 
     @Test
     void replicaKeepsTheStateOfItsLastWrongResultUntilAQuorumDecides() {
-        startWithWrongAnswer();
+        startWithWrongAnswer(Epoch.SECOND_CLUSTER_VERSION);
         crashReplicas(R4);
         runCommands(6 * SECOND);
         crashReplicas(R0, R1);
@@ -334,8 +348,8 @@ class DivergenceTest extends DivergenceScenario {
         runCommands(6 * SECOND);
     }
 
-    private void startWithWrongAnswer() {
-        startCluster(new Settings().enableEagerCompaction().setClusterVersion(Epoch.SECOND_CLUSTER_VERSION));
+    private void startWithWrongAnswer(int clusterVersion) {
+        startCluster(new Settings().enableEagerCompaction().setClusterVersion(clusterVersion));
         corruptKey(R4);
         runCommands(SECOND);
         runUntil(submitRequest(R4, createRequest("x", CORRUPTED_KEY))::isAcknowledged);
