@@ -57,6 +57,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [History that a snapshot skips](feed-history-in-snapshots.md)
 - [The change feed on disk](feed-on-disk.md)
 - [Applying the feed to a backup](feed-replay.md)
+- [The cluster version of a new cluster](first-cluster-version.md)
 - [Threads and encoding in the front end](front-end-threading.md)
 - [Five replicas of 500 million seats](full-size-runs.md)
 - [Hedging and credits in the client](hedging.md)
@@ -74,6 +75,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Newcomers that copy first](learners.md)
 - [The log grows while nothing is decided](log-grows-without-decisions.md)
 - [Lookahead and its policy](lookahead.md)
+- [One account for the memory that clients can fill](memory-account.md)
 - [Monitoring shows stale state as current](monitoring-shows-stale-state.md)
 - [Named tokens, and reloading credentials](named-tokens.md)
 - [No shards](no-shards.md)
@@ -128,6 +130,8 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 
 - [A replica's host or peer port could not change](address-cannot-change.md)
 - [Admitted load ends replicas with OutOfMemoryError](admitted-load-exhausts-heap.md)
+- [After `advance-backup`, the retry of a failed refund frees a sold seat](advanced-backup-executes-failed-request.md)
+- [`advance-backup --time` omits an earlier purchase](advanced-backup-omits-earlier-change.md)
 - [A backward step of the monotonic clock stopped a replica](backward-monotonic-step-stops-replica.md)
 - [Admission judged a batch by its first request ID](batch-judged-by-first-request.md)
 - [`bench --config` refused a directory](bench-refuses-config-directory.md)
@@ -135,7 +139,12 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [A burst is partly refused while all disks are slow (open)](burst-on-slow-disks-is-refused.md)
 - [A feed consumer that worked between polls never left a slow replica](busy-consumer-stays-on-slow-replica.md)
 - [`peer_carrier` could not change on loopback](carrier-cannot-change-on-loopback.md)
+- [After an archiving, a cart as read was unusable](cart-as-read-lacks-archived-events.md)
+- [A cart could not drop a cancelled event, and an exchange could replace a refund](cart-cannot-drop-cancelled-event.md)
+- [The widths of the catalog's slots](catalog-slot-limits.md)
+- [Three ways in which catching up failed](catch-up-that-never-ended.md)
 - [A successful purchase exited with 1 on a nearly full disk](class-archive-changes-exit-code.md)
+- [A burst of calls ended as unknown on a healthy cluster](client-burst-ends-unknown.md)
 - [The Java client stayed on a slow link to one replica](client-stays-on-slow-link.md)
 - [With a long `requestTimeout`, the client waited for TCP's backoff](client-waits-for-tcp-backoff.md)
 - [Log lines overwrote the Java heap](closed-standard-streams.md)
@@ -148,23 +157,36 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Two degraded replicas made the healthy ones refuse commands](degraded-minority-causes-refusals.md)
 - [Heartbeats from the start of a freeze release a retry](delayed-heartbeats-shorten-holds.md)
 - [A correct replica stayed disputed after a long absence](dispute-outlives-its-end.md)
+- [Wrong results stay in the feed after a dispute](disputed-results-stay-in-feed.md)
 - [A diverged replica blocked the recovery from a power loss](diverged-replica-blocks-power-loss-recovery.md)
 - [The documented copy of the seats was wrong](documented-seat-copy-is-wrong.md)
+- [A state with a double sale could be neither exported nor restarted](double-sale-is-unreadable.md)
+- [An embedded replica with a durable listener never rejoins](durable-listener-never-rejoins.md)
 - [A laggard behind an emulated TCP link exited with 1](emulated-tcp-exhausts-direct-memory.md)
+- [A crash during an epoch change discarded the state](epoch-change-discards-state.md)
+- [After 48 hours, an exchanged cart was sold again](exchanged-cart-is-sold-again.md)
 - [Commands exited with 0 although their output was lost](exit-code-without-output.md)
+- [Expiry notices came early, or never](expiry-notices-early-or-missing.md)
+- [The export for `import` cannot be imported](export-cannot-be-imported.md)
 - [`export-snapshot` cannot read a read-only directory](export-needs-write-access.md)
 - [`export-snapshot` overstated what a lost disk holds](export-overstates-lost-disk.md)
 - [A replica that had a fast clock under 0.3.0 stays CATCHING_UP](fast-clock-before-upgrade-blocks-replica.md)
 - [Late outcomes beside a faulty minority](faulty-minority.md)
 - [Feed consumers lost commands that replicas still had](feed-consumers-lose-retained-commands.md)
+- [Copies of the feed are counted without evidence](feed-copies-without-evidence.md)
 - [`watch` gave up while three replicas served](feed-gives-up-on-serving-cluster.md)
+- [Feeds disagree on where the history starts](feed-history-start.md)
 - [The documented feed loop fell behind and lost its cursor](feed-loop-falls-behind.md)
+- [A page of the feed exhausted the heap](feed-page-exhausts-heap.md)
 - [Feed subscribers exhausted the heap of every replica](feed-subscribers-exhaust-heap.md)
+- [An answer was final although another attempt or epoch contradicted it](final-answer-beside-open-attempt.md)
 - [`export-snapshot` omits the difference that stopped a replica](final-snapshot-omits-difference.md)
 - [Another command under a used request ID gets `OK`](fingerprint-collision-hides-conflict.md)
+- [A forked Python client, and owners from 2^53](forked-client-and-large-owners.md)
 - [A frozen replica sets cluster time back for good](frozen-replica-sets-cluster-time-back.md)
 - [A full laggard neither pulls nor fetches a snapshot](full-laggard-neither-pulls-nor-fetches.md)
 - [A full deduplication table refused backups](full-table-refuses-backup.md)
+- [General admission returned to an ended presale](general-admission-returns-to-ended-presale.md)
 - [Oversized and malformed gRPC messages had the wrong status](grpc-error-statuses.md)
 - [An HTTP half-close loses responses](half-close-loses-responses.md)
 - [Health checks without a token stopped a replica](health-check-exhausts-heap.md)
@@ -176,6 +198,9 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Hedges made a seat map fail on a slow downlink](hedges-starve-seat-map.md)
 - [HTTP requests with unusual but valid forms](http-conformance.md)
 - [A huge TTL threw instead of failing the future](huge-ttl-throws.md)
+- [`import` misreads a file, and exits with 0](import-misreads-files.md)
+- [`import` opens events that should stay closed, and leaves others closed](import-opens-events.md)
+- [`import` rejects ordinary files](import-rejects-ordinary-files.md)
 - [`init` on an emptied directory sold a seat twice](init-forgets-votes.md)
 - [An interrupted `backup` left its `.partial` file](interrupted-backup-leaves-file.md)
 - [An interrupted restore served the state of another cluster](interrupted-restore-serves-another-backup.md)
@@ -183,12 +208,19 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Killing one replica during the warm-up stopped all of `cluster`](kill-during-warm-up-stops-cluster.md)
 - [A laggard could hold four copies of its state](laggard-holds-four-states.md)
 - [A quorum with a lagging executor throttles retries](lagging-quorum-throttles-retries.md)
+- [A large rank travels as one message](large-rank-exceeds-timeout.md)
+- [Late answers just after a start](late-answers-after-a-start.md)
 - [Two laggards doubled each other's backlog](laggards-exchange-backlogs.md)
 - [Late answers when the load exceeds the CPU](late-answers-in-overload.md)
+- [Two late commands that the cluster cannot recognize](late-commands-without-identity.md)
 - [Late heartbeats block a restarted replica](late-heartbeats-block-restart.md)
 - [Late progress after a restart with wrong clocks](late-progress-after-restart-with-wrong-clocks.md)
+- [The learners' epoch served again after growth](learners-epoch-revives.md)
+- [The time between an addition and its promotion](learners-mistaken-for-voters.md)
 - [Link reports expire on a chain](link-reports-expire-on-chains.md)
 - [An embedded replica with an execution listener could not join](listener-cannot-join.md)
+- [The live page misled](live-page-misleads.md)
+- [The log fills the space that the feed leaves](log-fills-the-feeds-reserve.md)
 - [The replay of the log exhausts the heap](log-replay-exhausts-heap.md)
 - [A sale that is in the log cannot be got out](logged-sale-cannot-be-exported.md)
 - [The 5 s promise on long routes](long-routes.md)
@@ -200,11 +232,14 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [A merged backup omitted acknowledged sales](merged-backup-omits-sales.md)
 - [The minority check accepted an answer before the commit](minority-check-accepted-early-answers.md)
 - [A minority of clocks sets cluster time](minority-of-clocks-sets-cluster-time.md)
+- [A voter that missed an epoch counted as rebooted](missed-epoch-counts-as-reboot.md)
 - [The client and the log gave an application two Netty versions](mixed-netty-versions.md)
 - [A jump of a monotonic clock expires holds early](monotonic-jump-expires-holds-early.md)
+- [Native helpers, and threads that died silently](native-helpers-and-thread-failures.md)
 - [The Node.js example failed with TLS to an IP address](node-example-tls-to-ip-address.md)
 - [`backup --data-dir` invents sales](offline-backup-invents-sales.md)
 - [An offline backup lacked commands before its printed time](offline-backup-overstates-its-time.md)
+- [The offline tools cannot read a state that the replica held](offline-tools-lack-heap.md)
 - [A dead machine that booted again displaced its replacement](old-machine-displaces-replacement.md)
 - [One-way links carry nothing after a restart](one-way-links-after-restart.md)
 - [An outage or a burst stops the cluster on links of finite bandwidth](outage-stops-cluster-on-slow-links.md)
@@ -213,19 +248,29 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [The client of 0.3.0 reported "invalid" for a purchase that executed](previous-client-reports-invalid-for-executed-purchase.md)
 - [The promise check hung in its feed decoder](promise-check-hangs-in-feed-decoder.md)
 - [The promise check's model of a hold's expiry](promise-check-hold-expiry.md)
+- [HAProxy never used a distant replica, and nginx's cache skipped the origin check](proxies-miss-distant-replica-and-origin.md)
+- [Ownership queries made readers stale, and a hung disk silenced the feed](queries-starve-replication.md)
+- [A rank was presented as a time](rank-presented-as-time.md)
 - [A rejected start overwrote the pid file](rejected-start-overwrites-pid.md)
 - [Rejoins ended healthy embedded replicas](rejoin-exhausts-embedded-heap.md)
 - [A rejoin waits for a peer's extended limit](rejoin-waits-for-extended-limit.md)
 - [A rejoining replica served a seat map while it stopped](rejoining-replica-serves-map-while-stopping.md)
 - [A retry with reordered seats](reordered-retry.md)
+- [Repeated member commands misreported the epoch](repeated-member-commands.md)
 - [The replay of a long log could move the stored time ahead](replay-moves-stored-time-ahead.md)
 - [A restarting majority misses the running replicas](restart-misses-running-replicas.md)
+- [`advance-backup` takes damage for the end of the feed](restore-takes-damage-for-the-end.md)
 - [A copy restored over a directory sold a seat twice](restored-copy-sells-seat-twice.md)
+- [The feed's users took a result for the whole change](result-taken-for-whole-change.md)
 - [A resumed replica steps back to its own earlier time](resumed-replica-steps-back.md)
 - [Retries overran saturated links](retries-overrun-saturated-links.md)
 - [A retry's waits leave nothing of the 5 s bound](retry-waits-exceed-bound.md)
+- [A revoked token on an open request, and callers that disabled the proxies](revoked-token-and-proxies.md)
+- [What `--trust-clients`, logs before 0.4.0 and `--allow-stale` cannot know](rewind-and-old-logs-need-an-operator.md)
 - [A refund executes twice after `rewind-backup`](rewind-executes-request-twice.md)
+- [`rewind-backup` opens a scheduled event](rewind-opens-scheduled-event.md)
 - [After `rewind-backup`, the deduplication table stayed full for the whole lead](rewound-table-never-shrinks.md)
+- [Runbooks that failed as written](runbooks-failed-as-written.md)
 - [Three scenarios did not check the 5 s promise](scenarios-without-answer-bounds.md)
 - [A laggard got another laggard's stale snapshot](shared-snapshot-is-stale.md)
 - [A refused unary call skipped the token check](shed-call-skips-token-check.md)
@@ -234,6 +279,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Simultaneous snapshots expired a current feed cursor](simultaneous-snapshots-expire-cursor.md)
 - [One slow clock shortens holds](slow-clock-shortens-holds.md)
 - [Slow disks stop a nearly idle cluster](slow-disks-stop-idle-cluster.md)
+- [SlowLaggardTest failed on an idle machine](slow-laggard-test-had-no-transfer.md)
 - [In an overload, the Java client left commands on a slow link](slow-link-in-overload.md)
 - [Very slow peer links stay congested after an overload (open)](slow-links-stay-congested.md)
 - [Two slow disks delay the three healthy replicas](slow-minority-delays-recovery.md)
@@ -243,6 +289,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [A stale manifest overwrote the current one](stale-manifest-overwrites-current-copy.md)
 - [A stale marker survived the upgrade, and a seat was sold twice](stale-marker-survives-upgrade.md)
 - [A stale position marker validated an old copy](stale-marker-validates-old-copy.md)
+- [Stale reads understated their age](stale-read-understates-age.md)
 - [The TCP carrier stayed down after a repair](stalled-tcp-connections.md)
 - [A replica that starts with a slow clock stays behind](start-with-slow-clock-stays-behind.md)
 - [Starting replicas execute by their wall clocks](starting-replicas-execute-by-wall-clocks.md)
@@ -252,7 +299,11 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [A full laggard took another laggard's backlog in a recovery](store-exceeds-simulated-bound.md)
 - [The check of the instance store limit kept every exemption](store-limit-check-kept-exemptions.md)
 - [The recovery storm often had fewer than 50,000 commands](storm-size-varies.md)
+- [Tools ignore `SEATLOG_TOKEN`, or need more than their scope](tools-need-more-than-their-scope.md)
+- [One cheap request stalled every replica](unbounded-work.md)
 - [HTTP retries could not use a full laggard's reserve](unmarked-retries-miss-the-reserve.md)
+- [One failed read or write disables a feed](unreadable-feed-files.md)
+- [The feed evicts changes that no disk has](unwritten-changes-are-evicted.md)
 - [The upgrade steps expire the cursor of an idle `watch`](upgrade-expires-idle-cursor.md)
 - [The upgrade moves cluster time ahead](upgrade-moves-cluster-time-ahead.md)
 - [Used timestamps are far ahead of cluster time](used-timestamps-ahead-of-cluster-time.md)
