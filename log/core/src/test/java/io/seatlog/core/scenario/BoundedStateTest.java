@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A laggard's memory and log stay within their limits. */
 @Tag("slow")
@@ -63,6 +64,18 @@ class BoundedStateTest extends LaggardScenario {
         getReplica(R4).resumeSnapshotSaves();
         runLoadUntil(() -> getReplica(R4).getState() == LogStatus.State.SERVING);
         settleCluster();
+    }
+
+    /** No checkpoint is saved while more than f feed disks accept no write. */
+    @Test
+    @ExpectedToFail(value = "journal/log-fills-the-feeds-reserve.md", withExceptions = AssertionError.class)
+    void idleLogStopsGrowingWhileNoCheckpointCanBeSaved() {
+        startCluster(createSettings());
+        cluster.replicas.forEach(replica -> replica.isSnapshotSaveStalled = true);
+        submitRequest(R0, createRequest("last", KEY));
+        runFor(30 * SECOND);
+
+        assertLogIsConstant(R0);
     }
 
     @Test
