@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -333,7 +332,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     private <T> T readState(Supplier<T> read) {
         // The monitor is not fair, so a thread that reads in a loop would keep it.
         while (isStepWaiting) {
-            LockSupport.parkNanos(READ_PAUSE_NANOS);
+            tables.laneRunner.pauseReader(READ_PAUSE_NANOS);
         }
         synchronized (this) {
             if (isRestoring) {
@@ -371,7 +370,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
             } catch (ExpensiveReadException _) {
                 // Whatever changes the event is reclaiming its expired holds.
                 budget.chargeWork(MAX_LOCKED_WORK);
-                LockSupport.parkNanos(RECLAIM_PAUSE_NANOS);
+                tables.laneRunner.pauseReader(RECLAIM_PAUSE_NANOS);
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.seatlog.catalog.state;
 
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Decides when and where the lanes of a window or of a checkpoint's slice run, which affects no result and no state. */
 public interface LaneRunner {
@@ -9,6 +10,14 @@ public interface LaneRunner {
 
     /** Calls {@code lane} once with each index below {@code laneCount}, in any order or concurrently, and returns after all calls have. */
     void runLanes(int laneCount, IntConsumer lane);
+
+    /** Like {@link #runLanes}, for any number of long tasks. A lane may call it. */
+    default void runTasks(int taskCount, IntConsumer task) {
+        IntStream.range(0, taskCount).forEach(task);
+    }
+
+    /** Lets a reading thread wait for the executor. Without threads, no read meets a running step. */
+    default void pauseReader(long nanos) {}
 
     /** Returns how many commands justify a lane. Waking a thread takes as long as executing about 30. */
     default int getMinLaneSize() {

@@ -44,7 +44,7 @@ final class Occupancy {
         List<ExpiredRuns> expiries = events.stream()
                 .map(event -> new ExpiredRuns(event, new RemovalQueue(), nowMs, new long[ExpiredRuns.BUFFER_WORDS]))
                 .toList();
-        expiries.parallelStream().forEach(expiry -> expiry.freeRuns(Integer.MAX_VALUE));
+        tables.laneRunner.runTasks(expiries.size(), index -> expiries.get(index).freeRuns(Integer.MAX_VALUE));
         for (ExpiredRuns expiry : expiries) {
             writer.removalQueue.takeEntries(expiry.removalQueue);
             countExpiry(expiry);
