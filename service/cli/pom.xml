@@ -41,11 +41,6 @@
       <version>${slf4j.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.seatlog</groupId>
-      <artifactId>seatlog-catalog-model</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>
