@@ -18,6 +18,8 @@ import io.seatlog.catalog.ReadBudget;
 import io.seatlog.catalog.Section;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +84,17 @@ class BoundedWorkTest extends CatalogDriver {
 
     @Test
     void aCommandReclaimsSeveralEventsInParallelLikeOneAfterAnother() {
+        catalog.setLaneRunner(new LaneRunner() {
+            @Override
+            public void runLanes(int laneCount, IntConsumer lane) {
+                IntStream.range(0, laneCount).forEach(lane);
+            }
+
+            @Override
+            public void runTasks(int taskCount, IntConsumer task) {
+                IntStream.range(0, taskCount).parallel().forEach(task);
+            }
+        });
         int cartCount = NamedEvents.MIN_PARALLEL_HOLDS / 2;
         List<Long> eventIds = LongStream.rangeClosed(2, 9).boxed().toList();
         eventIds.forEach(id -> expect(OK, new CreateEvent(id, List.of(Section.createSeated(cartCount, 50)))));
