@@ -300,6 +300,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [The check of the instance store limit kept every exemption](store-limit-check-kept-exemptions.md)
 - [The recovery storm often had fewer than 50,000 commands](storm-size-varies.md)
 - [Tools ignore `SEATLOG_TOKEN`, or need more than their scope](tools-need-more-than-their-scope.md)
+- [Bursts of unary calls closed the connection, or delayed other callers](unary-burst-closes-connection.md)
 - [One cheap request stalled every replica](unbounded-work.md)
 - [HTTP retries could not use a full laggard's reserve](unmarked-retries-miss-the-reserve.md)
 - [One failed read or write disables a feed](unreadable-feed-files.md)
