@@ -13,7 +13,7 @@ import io.seatlog.storage.StorageFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -76,12 +76,9 @@ final class ServerCommand implements Callable<Integer> {
     private void runServer() throws IOException, InterruptedException, ExecutionException {
         ClusterConfig config = replica.loadConfig();
         String name = config.getReplica(replica.name).name();
-        if (listenHost != null) {
-            var replicas = new ArrayList<>(config.replicas());
-            replicas.set(config.getReplicaIndex(name), config.getReplica(name).withHost(listenHost));
-            config = config.withReplicas(replicas);
-        }
-        logIdentity(config, name);
+        String host =
+                Objects.requireNonNullElse(listenHost, config.getReplica(name).host());
+        logIdentity(config, name, host);
         long seatCount = config.getSeatCount() + config.getCatalogSeats();
         Path checkpoint = replica.dataDirectory.resolve(StorageFiles.SNAPSHOT_DATA);
         SoftHeapLimit.startAdjusting(
@@ -100,7 +97,8 @@ final class ServerCommand implements Callable<Integer> {
         }
         int assumedVersion = Release.getMaxClusterVersion();
         while (true) {
-            try (SeatServer server = SeatServer.startWithWarmup(config, name, replica.dataDirectory, assumedVersion)) {
+            try (SeatServer server =
+                    SeatServer.startWithWarmup(config, name, host, replica.dataDirectory, assumedVersion)) {
                 startedServer = server;
                 pidFile.write(pid);
                 confirmation.recordStart(replica.dataDirectory);
@@ -138,7 +136,7 @@ final class ServerCommand implements Callable<Integer> {
     }
 
     /** The other log lines name peers by member ID. */
-    private void logIdentity(ClusterConfig config, String name) {
+    private void logIdentity(ClusterConfig config, String name, String host) {
         Logger log = LoggerFactory.getLogger(ServerCommand.class);
         ReplicaConfig self = config.getReplica(name);
         log.info(
@@ -146,7 +144,7 @@ final class ServerCommand implements Callable<Integer> {
                 name,
                 BuildInfo.getVersion(),
                 replica.dataDirectory,
-                self.host(),
+                host,
                 self.httpPort(),
                 self.grpcPort(),
                 self.peerPort(),

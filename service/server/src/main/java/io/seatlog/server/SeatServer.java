@@ -137,6 +137,7 @@ public final class SeatServer implements AutoCloseable {
         return startWithWarmup(
                 config.withSetting(Setting.WARMUP_MS, 0),
                 name,
+                config.getReplica(name).host(),
                 dataDirectory,
                 maxClusterVersion,
                 Release.getMaxClusterVersion());
@@ -153,17 +154,29 @@ public final class SeatServer implements AutoCloseable {
     /**
      * Like {@link #start}, and runs the {@link Warmup} in the background.
      *
+     * @param listenHost selects the interfaces. Peers and clients still learn the host in {@code config}.
      * @param assumedVersion the first cluster version if the directory has none; see {@link EarlierClusterException}
      */
-    public static SeatServer startWithWarmup(ClusterConfig config, String name, Path dataDirectory, int assumedVersion)
+    public static SeatServer startWithWarmup(
+            ClusterConfig config, String name, String listenHost, Path dataDirectory, int assumedVersion)
             throws IOException {
-        return startWithWarmup(config, name, dataDirectory, Release.getMaxClusterVersion(), assumedVersion);
+        return startWithWarmup(config, name, listenHost, dataDirectory, Release.getMaxClusterVersion(), assumedVersion);
     }
 
     private static SeatServer startWithWarmup(
-            ClusterConfig config, String name, Path dataDirectory, int maxClusterVersion, int assumedVersion)
+            ClusterConfig config,
+            String name,
+            String listenHost,
+            Path dataDirectory,
+            int maxClusterVersion,
+            int assumedVersion)
             throws IOException {
-        config.requireSecurityBeyondLoopback();
+        ReplicaConfig listener = config.getReplica(name).withHost(listenHost);
+        var replicas = new ArrayList<>(config.replicas());
+        replicas.set(config.getReplicaIndex(name), listener);
+        // Only the transport gets it, which binds to its own entry.
+        ClusterConfig listenConfig = config.withReplicas(replicas);
+        listenConfig.requireSecurityBeyondLoopback();
         ClientSecurity security = config.security().isPresent()
                 ? new ClientSecurity(config.security().get(), name)
                 : null;
@@ -194,7 +207,7 @@ public final class SeatServer implements AutoCloseable {
                     options.withFirstClusterVersion(firstVersion),
                     Release.createStateMachine(inventory),
                     PeerTransports.createTransport(
-                            config,
+                            listenConfig,
                             name,
                             network,
                             firstVersion,
@@ -239,13 +252,12 @@ public final class SeatServer implements AutoCloseable {
                             Access.allowScopes(Scope.ADMIN))));
             services.add(GrpcService.create(new BackupService(config, replica), Access.allowScopes(Scope.BACKUP))
                     .withMaxRequestBytes(BackupService.MAX_REQUEST_BYTES));
-            ReplicaConfig self = config.getReplica(name);
             var options = new FrontEndOptions(
                     name,
                     members.getNamesById(),
                     inventory.getSeats()::getSeatCount,
-                    self.getGrpcAddress(),
-                    self.getHttpAddress(),
+                    listener.getGrpcAddress(),
+                    listener.getHttpAddress(),
                     services,
                     security,
                     config.clusterId());
