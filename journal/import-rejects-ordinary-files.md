@@ -10,3 +10,12 @@
 **Cost.** The start of each file is parsed three times.
 
 **Test.** `ImportPlanTest.ordinaryFormGivesTheSameEventInEachEncoding`. The earlier test had one spreadsheet's form, with plain column names.
+
+## The fix skips rows as titles
+
+A reviewer (a model) concatenated an export with semicolons and one with commas and more columns. The second header won, 200 sold carts above it were skipped with exit code 0, and their seats were sold again.
+Lines above the header were split only at the header's separator, so each was one field, like a title.
+
+`CsvRowDetector` now splits them at every separator, and rejects two values with digits other than dates and times, two adjacent numbers, or two column names. Every row has an event and a section, so none passes.
+The import prints each title that it skips. Limiting the number of titles would still have lost a short file. The cost is that a title such as `Tour,2030,2031` must be deleted.
+The test is `possibleRowBeforeTheHeaderIsRejected`; the earlier one used a single separator.

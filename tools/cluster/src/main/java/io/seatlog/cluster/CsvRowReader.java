@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
@@ -19,10 +18,12 @@ import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -37,15 +38,15 @@ import java.util.stream.IntStream;
 public final class CsvRowReader implements Closeable {
     private static final CharMatcher WHITESPACE = CharMatcher.whitespace();
     private static final int MAX_QUOTED_LENGTH = 200;
-    private static final Pattern NUMBER = Pattern.compile("[\\s\"]*\\d+(\\.0+)?[\\s\"]*");
+    private static final Pattern GROUPED_NUMBER = Pattern.compile("\\s*[1-9]\\d{0,2}(,\\d{3})+");
 
     private final String sourceName;
     private final List<String> columnNames;
     private final char separator;
-    private final Splitter fieldSplitter;
     private final CsvReader<CsvRecord> csvReader;
     private final Iterator<CsvRecord> records;
     private final int[] fieldIndexes;
+    private final List<String> quotedTitles = new ArrayList<>();
     private List<String> header = List.of();
     private int namedFieldCount;
     private List<String> fields = List.of();
@@ -56,7 +57,6 @@ public final class CsvRowReader implements Closeable {
         this.columnNames = List.copyOf(columnNames);
         this.separator = separator;
         this.fieldIndexes = new int[columnNames.size()];
-        this.fieldSplitter = Splitter.on(CharMatcher.anyOf("\r\n" + separator));
         this.csvReader = CsvLayout.openRecords(input, separator);
         this.records = csvReader.iterator();
     }
@@ -98,10 +98,8 @@ public final class CsvRowReader implements Closeable {
             if (!readNonEmptyRecord()) {
                 throw new IllegalArgumentException(sourceName + " is empty, expected the header " + expectedHeader);
             }
-            // Sorting a whole file moves its header below the data.
-            if (lineNumber < headerLineNumber && isDataRow()) {
-                throw createRowError("the row %s precedes the header in line %d, expected only a title there"
-                        .formatted(quoteRow(), headerLineNumber));
+            if (lineNumber < headerLineNumber) {
+                skipTitle(headerLineNumber);
             }
         } while (lineNumber < headerLineNumber);
         header = fields;
@@ -121,14 +119,26 @@ public final class CsvRowReader implements Closeable {
         return this;
     }
 
-    private boolean isDataRow() {
-        return countNumbers(fields) > 1
-                || (countFieldsWithoutEmptyTail() > 1
-                        && NUMBER.matcher(fields.getFirst()).matches());
+    /** Sorting a whole file moves its header below the data, and concatenated files have several. */
+    private void skipTitle(long headerLineNumber) {
+        if (CsvRowDetector.isPossibleRow(String.join(String.valueOf(separator), fields), columnNames)) {
+            throw createRowError(
+                    "the row %s precedes the header in line %d, and may be data; delete it if it is a title, or use one file for each header"
+                            .formatted(quoteRow(), headerLineNumber));
+        }
+        quotedTitles.add(quoteRow());
     }
 
     /** Advances to the next row that is not empty. Returns false at the end of the file. */
     public boolean readNextRow() {
+        return readNextRow(() -> true);
+    }
+
+    /**
+     * @param isRowValid is called while this reader presents the row with two fields joined as one number, such as {@code 2,500};
+     *     if it returns true, the row is ambiguous
+     */
+    public boolean readNextRow(BooleanSupplier isRowValid) {
         if (!readNonEmptyRecord()) {
             return false;
         }
@@ -144,21 +154,54 @@ public final class CsvRowReader implements Closeable {
                             .formatted(quoteRow(), namedFieldCount));
         }
         if (separator == ',' && fields.size() < header.size()) {
-            checkShortRow();
+            checkShortRow(isRowValid);
         }
         return true;
     }
 
     /** The number of its fields cannot reveal a thousands separator. */
-    private void checkShortRow() {
+    private void checkShortRow(BooleanSupplier isRowValid) {
         for (int index = 1; index < fields.size(); index++) {
-            String number = fields.get(index - 1) + "," + fields.get(index);
-            if (fields.get(index).length() == 3 && number.matches("\\s*[1-9]\\d{0,2},\\d{3}")) {
+            if (isGroupedNumber(index) && isAmbiguousComma(index, isRowValid)) {
                 throw createRowError(
                         "%s may be one number or two, since the row has %d of %d fields; write all of them, and no thousands separator"
-                                .formatted(quote(number), fields.size(), header.size()));
+                                .formatted(quote(joinFields(index)), fields.size(), header.size()));
             }
         }
+    }
+
+    /** Whether joining the number at {@code firstIndex}, and possibly later ones, gives a valid row with other values. */
+    private boolean isAmbiguousComma(int firstIndex, BooleanSupplier isRowValid) {
+        List<String> originalFields = fields;
+        List<String> originalValues = listValues();
+        fields = new ArrayList<>(originalFields);
+        try {
+            for (int index = firstIndex; index < fields.size(); index++) {
+                while (index < fields.size() && isGroupedNumber(index)) {
+                    fields.set(index - 1, joinFields(index));
+                    fields.remove(index);
+                    if (!listValues().equals(originalValues) && isRowValid.getAsBoolean()) {
+                        return true;
+                    }
+                }
+            }
+            return false;
+        } finally {
+            fields = originalFields;
+        }
+    }
+
+    private boolean isGroupedNumber(int index) {
+        return fields.get(index).length() == 3
+                && GROUPED_NUMBER.matcher(joinFields(index)).matches();
+    }
+
+    private String joinFields(int index) {
+        return fields.get(index - 1) + "," + fields.get(index);
+    }
+
+    private List<String> listValues() {
+        return IntStream.range(0, fieldIndexes.length).mapToObj(this::getText).toList();
     }
 
     private boolean readNonEmptyRecord() {
@@ -180,18 +223,11 @@ public final class CsvRowReader implements Closeable {
         }
     }
 
-    /** Two stray quotes are valid CSV. Unlike the lines of a note, the rows between them have numbers between separators. */
     private void checkLineBreaks(String field) {
-        if ((field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
-                && field.indexOf(separator) >= 0
-                && countNumbers(fieldSplitter.splitToList(field)) > 0) {
+        if (CsvRowDetector.enclosesRows(field, separator, header.size())) {
             throw createRowError("the quoted field %s seems to enclose rows; close its quote, or remove its line breaks"
                     .formatted(quote(field)));
         }
-    }
-
-    private static long countNumbers(List<String> texts) {
-        return texts.stream().filter(NUMBER.asMatchPredicate()).count();
     }
 
     private int countFieldsWithoutEmptyTail() {
@@ -208,6 +244,16 @@ public final class CsvRowReader implements Closeable {
                 .mapToObj(index -> normalizeName(header.get(index)))
                 .filter(name -> !name.isEmpty())
                 .toList();
+    }
+
+    /** Returns the lines before the header, quoted for a message. */
+    public List<String> listQuotedTitles() {
+        return List.copyOf(quotedTitles);
+    }
+
+    /** Returns the column's index in the file's header, or -1. */
+    public int getFieldIndex(int column) {
+        return fieldIndexes[column];
     }
 
     public long getLineNumber() {

@@ -59,6 +59,7 @@ public final class ImportPlan {
                     // Without its time, the event would open at once.
                     checkArgument(!name.startsWith("opens"), "%s has the column %s, expected opens_at", file, name);
                 }
+                rows.listQuotedTitles().forEach(title -> printNotice.accept(file + ": ignoring the title " + title));
                 if (!rows.listIgnoredColumns().isEmpty()) {
                     printNotice.accept(file + ": ignoring the columns " + rows.listIgnoredColumns());
                 }

@@ -18,6 +18,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,11 +49,6 @@ final class ImportRows implements Closeable {
         TRANSFERRED
     }
 
-    private enum Flag {
-        TRUE,
-        FALSE
-    }
-
     private static final List<Column> COLUMNS = List.of(Column.values());
     private static final List<Column> SECTION_COLUMNS = COLUMNS.subList(Column.KIND.ordinal(), Column.CART.ordinal());
     private static final List<Column> CART_COLUMNS =
@@ -61,6 +59,9 @@ final class ImportRows implements Closeable {
     private static final Splitter LIST_SPLITTER =
             Splitter.on(CharMatcher.anyOf(" ;")).omitEmptyStrings();
     private static final EventState[] INITIAL_STATES = {EventState.OPEN, EventState.CLOSED};
+    private static final Set<String> TRUE_VALUES = Set.of("true", "t", "yes", "y", "1", "1.0");
+    private static final Set<String> FALSE_VALUES = Set.of("", "false", "f", "no", "n", "0", "0.0");
+    private static final Pattern CAPACITY_AND_ROW_LENGTH = Pattern.compile("(\\d{3}),([1-9]\\d\\d)");
 
     final Path file;
 
@@ -78,8 +79,37 @@ final class ImportRows implements Closeable {
         return reader.listIgnoredColumns();
     }
 
+    List<String> listQuotedTitles() {
+        return reader.listQuotedTitles();
+    }
+
     boolean readNextRow() {
-        return reader.readNextRow();
+        return reader.readNextRow(() -> !hasRowLengthInCapacity() && isRowValid());
+    }
+
+    /** {@code seated,400,100} means rows of 100 seats, not one row of 400,100. In {@code seated,2,500}, the row would not fit. */
+    private boolean hasRowLengthInCapacity() {
+        Matcher matcher = CAPACITY_AND_ROW_LENGTH.matcher(reader.getText(Column.CAPACITY.ordinal()));
+        return matcher.matches()
+                && Integer.parseInt(matcher.group(1)) >= Integer.parseInt(matcher.group(2))
+                && reader.getText(Column.KIND.ordinal()).equalsIgnoreCase(SectionKind.SEATED.name())
+                && reader.getFieldIndex(Column.ROW_LENGTH.ordinal())
+                        == reader.getFieldIndex(Column.CAPACITY.ordinal()) + 1;
+    }
+
+    private boolean isRowValid() {
+        // The usual case needs no exception.
+        if (isCartRow() && isEmpty(Column.COUNT)) {
+            return false;
+        }
+        try {
+            var _ = isCartRow()
+                    ? List.of(getCartId(), getOwner(), getItem(), isTransferred())
+                    : List.of(getEventId(), getSectionIndex(), getSection(), getEventSettings());
+            return true;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
     }
 
     long getLineNumber() {
@@ -107,7 +137,11 @@ final class ImportRows implements Closeable {
     }
 
     boolean isTransferred() {
-        return !isEmpty(Column.TRANSFERRED) && reader.getEnum(Column.TRANSFERRED.ordinal(), Flag.values()) == Flag.TRUE;
+        String text = reader.getText(Column.TRANSFERRED.ordinal()).toLowerCase(Locale.ROOT);
+        if (!TRUE_VALUES.contains(text) && !FALSE_VALUES.contains(text)) {
+            throw reader.createFieldError(Column.TRANSFERRED.ordinal(), "one of true, false, yes, no, 1, 0");
+        }
+        return TRUE_VALUES.contains(text);
     }
 
     Item getItem() {

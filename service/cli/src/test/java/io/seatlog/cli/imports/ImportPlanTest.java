@@ -108,6 +108,13 @@ class ImportPlanTest {
             event,section,cart,owner,count,note / 7,0,9,42,1,"VIP / 7,0,10,43,1,size 5"        | line 2: the quoted field "VIP
             note;event;section;cart;owner;count / "VIP;7;0;9;42;1 / size 5";7;0;10;43;1        | line 2: the quoted field "VIP
             7,0,9,42,1 / event,section,cart,owner,count / 7,0,10,43,1                          | line 1: the row "7,0,9,42,1" precedes the header
+            event,section,kind,capacity,row_length,state / 7,0,seated,2,500                    | "2,500" may be one number or two
+            event,section,kind,capacity,row_length,state / 7,0,seated,120,020                  | "120,020" may be one number or two
+            event,section,kind,capacity,price,note / 7,0,seated,120,100                        | "120,100" may be one number or two
+            event,section,cart,owner,first_seat,count,price,note / 7,0,9,42,120,5,2            | "42,120" may be one number or two
+            event,section,cart,owner,first_seat,count,a,b,c / 7,0,1,234,42,002,5000,2          | "1,234" may be one number or two
+            event,section,note,kind,capacity,cart,owner,count / 7,0,"a,general,9 / 7,1,b",general,9 | seems to enclose rows
+            event,section,cart,owner,count,transferred / 7,0,9,42,1,maybe                      | transferred is "maybe"
             event;section;kind;capacity / 7;0;general;2,000                                    | without a separator
             event,section,kind,capacity,opensAtMs / 7,0,general,9,1930154400000                | has the column opensatms, expected opens_at
             event,section,kind,capacity,limit_group,ticket_limit / 7,0,general,9,3,4 / 8,0,general,9,3,6 | line 3: event 8: ticket_limit is 6, expected 4 as for event 7
@@ -135,6 +142,53 @@ class ImportPlanTest {
             assertThat(listContent(ImportPlan.checkFiles(List.of(file), 2, notices::add)))
                     .isEqualTo(expected);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "7;0;9;42;1",
+                "7\t0\t9\t42\t1",
+                "7|0|9|42|1",
+                "7 0 general 50",
+                "VIP;\"7\";\"0\";general;\"50\"",
+                "VIP,'7,'0,general,5.0E+01",
+                "7\0;\0000\0;\0009\0",
+                "Event;Section;Cart;Owner;Count"
+            })
+    void possibleRowBeforeTheHeaderIsRejected(String line) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> checkFile("Spring tour\n" + line + "\n" + HEADER + SECTIONS))
+                .withMessageContainingAll("line 2: the row", "precedes the header in line 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"Tour 2031, hall 2", "Exported,2031-03-01 10:00", "Season 2030/31", "Event,Spring tour,1.3.2031"
+            })
+    void skippedTitleIsReported(String title) throws IOException {
+        assertThat(checkFile(title + "\n" + HEADER + SECTIONS).getEventCount()).isEqualTo(1);
+        assertThat(notices).singleElement().asString().endsWith("ignoring the title \"" + title + '"');
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                ",no",
+                ",0,,12,100",
+                ",N,\"12 Main St\nSpringfield, IL\n62704\"",
+                ",,\"Rua Augusta, 1500\nSao Paulo\"",
+                ",,\"Via Roma, 12\n00100, Roma, Italia\""
+            })
+    void unambiguousShortRowsLoadAsWritten(String suffix) throws IOException {
+        String header = "event,section,kind,capacity,row_length,cart,owner,first_seat,count";
+        List<Object> expected = listContent(checkFile(header + "\n7,0,seated,400,100,,,,\n7,0,,,,9001,42,120,2"));
+
+        ImportPlan plan = checkFile(
+                header + ",transferred,address,age,price,note\n7,0,seated,400,100\n7,0,,,,9001,42,120,2" + suffix);
+
+        assertThat(listContent(plan)).hasSize(2).isEqualTo(expected);
     }
 
     private ImportPlan checkFile(String text) throws IOException {
