@@ -18,9 +18,16 @@ Scopes went by the operation, but only the state shows whether an exchange shrin
 | Read the cart before proposing, for the scope | A purchase can overtake the read, and streams would have to wait. |
 | **Let the command carry the restriction** | Chosen. The front end sets `keepsSeatCount` for a token without `refund`, and a reader forwards it. |
 
-**Cost.** Both need cluster version 2. A failing exchange is tried twice. A restricted exchange has one more byte, so its retry gets `REQUEST_ID_CONFLICT` if the token's scope `refund` or the cluster version has changed in between.
+**Cost.** Both need cluster version 2. A failing exchange is tried twice.
 The benchmark's model cannot ask for the version, and moves to the second at the first result that needs it.
+
+**A tester (a model) then found three faults in this fix.**
+
+- The restriction changes a command's bytes, so a retry across `upgrade finalize` got `REQUEST_ID_CONFLICT`. After a conflict, `ExchangeRetries` now looks up the other encoding.
+  Deciding by the request ID's time would need the time of the finalization, which no later epoch has.
+- Version 1 ignored an explicit `keepsSeatCount`. It is now invalid, like an import's `transferred`, and a reader adds the restriction only under version 2.
+- General admission was matched greedily per item, and so failed in another order. It now counts per section, pool and charge, with equal counts first.
 
 **Why the checkers missed it.** The model had the same rule, and random exchanges almost never named a cart's own seats. `RandomCommands.withPartialExchanges` now does.
 
-**Tests.** `PartialExchangeTest`, `ExchangeScopeTest`, and the tutorial.
+**Tests.** `PartialExchangeTest`, `ExchangeScopeTest`, `ExchangeRetriesTest`, and the tutorial.

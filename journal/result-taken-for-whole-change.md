@@ -16,12 +16,13 @@
 **Options that failed.**
 
 - A term per blocked seat: one command can block 10 million.
-- Finding transfers, blocks and archivings through the event's own term would work on old feeds too, but reads all of an on-sale for one query.
-- Taking a hold's channel as proof of a block, or any block that a scan meets. An index of 0.5.0 lacks the new term, so the unblock would be missed, and the answer newly wrong. A block counts only if the index has it.
+- Finding transfers, blocks and archivings through the event's own term would work on old feeds too, but reads all of an on-sale for one query. It is only the fallback.
+- Taking a hold's channel as proof of a block, or any block that a scan meets. An index of 0.5.0 lacks the new term, so the unblock would be missed, and the answer newly wrong.
+- Counting a block only if its index has the term. A tester (a model) unblocked during a rollback to 0.5.0, and got `BLOCKED`. Each new index now has a marker, and one without it is searched by the event's term.
 - Tracking which carts have a seat, for failed commands: a consumer can start at any cursor.
 
 **Cost.** A free seat's query continues to its last hold outside a channel, its last block or unblock, or the event's creation, and gets 410 if that is not retained.
-A seat filter also reads the event's blocks. Transfers under version 1, and blocks and archivings in indexes of 0.5.0, keep the old answers.
+A seat filter also reads the event's blocks. An unsold seat is scanned twice. In segments that 0.5.0 indexed, it and a seat filter read all of the event's changes. Transfers under version 1 keep the old answers.
 
 **Why the checkers missed it.** `RandomHistoryTest` compared ownership with the state, but never drew a transfer after a scan of one of two events, and expected `FREE` for any seat without a cart.
 `CartPairsTest` now applies all 256 pairs of 16 actions to a held, a bought and an imported cart, and asserts that coverage.

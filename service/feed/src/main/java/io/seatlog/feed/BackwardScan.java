@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class BackwardScan {
     private final ChangeFeed feed;
     private final long[] terms;
+    private long[] oldIndexTerms = {};
     private final Deque<ChangeBlock> recentBlocks = new ArrayDeque<>();
     private SegmentMap.@Nullable Candidates candidates;
     private long throughMicros;
@@ -21,12 +22,18 @@ public final class BackwardScan {
         this.throughMicros = throughMicros;
     }
 
+    /** See {@link SegmentMap#findCandidates}. Call it before the first read. */
+    public BackwardScan withOldIndexTerms(long[] newTerms) {
+        oldIndexTerms = newTerms.clone();
+        return this;
+    }
+
     /** Returns null once the scan has reached the start of the cluster. */
     public @Nullable ChangeBlock readPreviousBlock() throws MissingChangesException {
         SegmentMap segments = feed.getSegmentMap();
         while (recentBlocks.isEmpty() && throughMicros > 0) {
             if (candidates == null || !candidates.searchedRange().contains(throughMicros)) {
-                candidates = segments.findCandidates(throughMicros, terms);
+                candidates = segments.findCandidates(throughMicros, terms, oldIndexTerms);
             }
             if (candidates == null) {
                 readUnwrittenBlocks(segments);

@@ -10,6 +10,7 @@ public final class ForwardScan {
 
     private final ChangeFeed feed;
     private final long[] terms;
+    private long[] oldIndexTerms = {};
     private final boolean readsFailedCommands;
     private SegmentMap.@Nullable Candidates candidates;
 
@@ -21,6 +22,12 @@ public final class ForwardScan {
         this.readsFailedCommands = readsFailedCommands;
         this.feed = feed;
         this.terms = terms.clone();
+    }
+
+    /** See {@link SegmentMap#findCandidates}. Call it before the first read. */
+    public ForwardScan withOldIndexTerms(long[] newTerms) {
+        oldIndexTerms = newTerms.clone();
+        return this;
     }
 
     /** Like {@link ChangeFeed#readChanges}. The block can also have changes without any of the terms. */
@@ -40,7 +47,8 @@ public final class ForwardScan {
 
     private long skipToCandidate(long cursorMicros) throws MissingChangesException {
         if (candidates == null || !candidates.searchedRange().contains(cursorMicros + 1)) {
-            candidates = feed.isOpen() ? feed.getSegmentMap().findCandidates(cursorMicros + 1, terms) : null;
+            candidates =
+                    feed.isOpen() ? feed.getSegmentMap().findCandidates(cursorMicros + 1, terms, oldIndexTerms) : null;
         }
         if (candidates == null) {
             return cursorMicros;

@@ -9,6 +9,9 @@ import org.agrona.collections.LongArrayList;
 
 /** The index of a segment that is being written, in memory. Readers see only the committed blocks. */
 final class IndexBuilder implements SegmentIndex {
+    /** The first page of each index has both, except in those of release 0.5.0, whose schema listed fewer terms. One could match by chance. */
+    static final List<Long> MARKER_TERMS = List.of(Long.MIN_VALUE, Long.MAX_VALUE);
+
     private static final int MIN_PAGE_BYTES = 16 << 10;
     private static final int FILTER_SIZE = 4096;
     private static final int MAX_TERM_COUNT = 1_000_000;
@@ -32,6 +35,13 @@ final class IndexBuilder implements SegmentIndex {
     /** @param parts of one block, as it is stored */
     synchronized void addBlock(List<ChangeBlock> parts, int storedBytes) {
         int[] hashes = collector.collectHashes(parts);
+        if (hashesByPage.isEmpty()) {
+            hashes = Ints.concat(
+                    hashes,
+                    MARKER_TERMS.stream()
+                            .mapToInt(term -> IndexFile.hashTerm(term, ranks.getLong(0)))
+                            .toArray());
+        }
         termCount += hashes.length;
         long endOffset = getEndOffset() + storedBytes;
         int pageCount = hashesByPage.size();

@@ -214,6 +214,16 @@ final class Segment {
         return ranges;
     }
 
+    /** Whether release 0.5.0 has written the index. */
+    boolean hasOldIndex() throws IOException {
+        for (long term : IndexBuilder.MARKER_TERMS) {
+            if (!index.findPages(new long[] {term}).get(0)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private static int findPage(PageTable table, long rankMicros) throws DamagedFeedException {
         int position = Arrays.binarySearch(table.ranks(), rankMicros);
         int page = (position >= 0 ? position : -position - 1) - 1;

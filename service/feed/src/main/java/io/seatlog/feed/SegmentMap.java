@@ -158,17 +158,24 @@ public final class SegmentMap {
         }
     }
 
-    /** Searches the segment that has {@code rankMicros} for {@code terms}. Returns null if there is none. */
-    public @Nullable Candidates findCandidates(long rankMicros, long[] terms) {
+    /**
+     * Searches the segment that has {@code rankMicros} for {@code terms}. Returns null if there is none.
+     *
+     * @param oldIndexTerms unless empty, they replace {@code terms} in an index of release 0.5.0
+     */
+    public @Nullable Candidates findCandidates(long rankMicros, long[] terms, long[] oldIndexTerms) {
         Map.Entry<Range<Long>, Segment> entry = findSegment(rankMicros);
         if (entry == null) {
             return null;
         }
         Range<Long> range = entry.getKey();
         try {
+            Segment segment = entry.getValue();
+            boolean isOldIndex = oldIndexTerms.length > 0 && runRead(segment::hasOldIndex);
             return new Candidates(
                     range,
-                    runRead(() -> entry.getValue().findCandidateRanges(terms)).subRangeSet(range));
+                    runRead(() -> segment.findCandidateRanges(isOldIndex ? oldIndexTerms : terms))
+                            .subRangeSet(range));
         } catch (IOException exception) {
             if (entry.getValue().recordIndexFailure()) {
                 LOGGER.warn("Reading {} without its index: {}", entry.getValue().file, exception.toString());

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -202,6 +203,29 @@ class ChangeFeedTest {
             ids.addAll(TestCommands.listIds(block));
         }
         return ids;
+    }
+
+    @Test
+    void onlyAnIndexWithoutTheMarkerIsSearchedForTheOldTerms() throws Exception {
+        try (TestFeed replica = openFeed("a")) {
+            replica.writeSeconds(1, 200);
+            replica.writeSeconds(201, 350);
+            long[] absentTerms = {-7};
+            assertThat(new BackwardScan(replica.feed, absentTerms, SECOND)
+                            .withOldIndexTerms(new long[] {100})
+                            .readPreviousBlock())
+                    .isNull();
+
+            Path index = Segment.getIndexPath(findFirstSegment("a"));
+            SegmentIndex.PageTable table = new IndexFile(index).readPageTable();
+            int[] hashes = {IndexFile.hashTerm(100, table.ranks()[0])};
+            Files.write(index, IndexFile.encodeIndex(table, Collections.nCopies(table.getPageCount(), hashes)));
+
+            assertThat(new BackwardScan(replica.feed, absentTerms, SECOND)
+                            .withOldIndexTerms(new long[] {100})
+                            .readPreviousBlock())
+                    .isNotNull();
+        }
     }
 
     @Test

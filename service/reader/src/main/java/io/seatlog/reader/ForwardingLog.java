@@ -15,7 +15,6 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.ResultsBuilder;
-import io.seatlog.server.Release;
 import io.seatlog.server.SupervisedScheduler;
 import java.io.IOException;
 import java.time.Duration;
@@ -152,10 +151,9 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
         return Math.max(0, MAX_PENDING_BYTES - pendingBytes.get()) / HEAP_BYTES_PER_COMMAND;
     }
 
-    /** The voter encodes each command again, for its own version. */
     @Override
     public int getClusterVersion() {
-        return Release.getMaxClusterVersion();
+        return voters.clusterVersion();
     }
 
     @Override

@@ -3,12 +3,18 @@ package io.seatlog.reader;
 import io.seatlog.api.members.Epoch;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.server.Release;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** The voting members of one epoch. */
-record Voters(long epochNumber, List<ReplicaConfig> replicas, int maxFailures) {
+record Voters(long epochNumber, List<ReplicaConfig> replicas, int maxFailures, int clusterVersion) {
+    /** Assumes the highest cluster version, so that no restriction is omitted from a forwarded command. */
+    Voters(long epochNumber, List<ReplicaConfig> replicas, int maxFailures) {
+        this(epochNumber, replicas, maxFailures, Release.getMaxClusterVersion());
+    }
+
     /**
      * Returns those of {@code epoch}, unless {@code config} is from a later one. With the same number, it can list learners and omit
      * voters. An address in {@code config} takes precedence, as it does on a voter.
@@ -30,7 +36,8 @@ record Voters(long epochNumber, List<ReplicaConfig> replicas, int maxFailures) {
                                         member.getGrpcPort(),
                                         member.getHttpPort())))
                         .toList(),
-                epoch.getF());
+                epoch.getF(),
+                epoch.getClusterVersion());
     }
 
     int getQuorumSize() {

@@ -1,5 +1,6 @@
 package io.seatlog.model;
 
+import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.CatalogResult.Failure;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.EventState;
@@ -47,21 +48,35 @@ final class ModelAllocator {
 
     /** Returns the items that are part of the cart already, by index. */
     private static Map<Integer, Line> findKeptLines(ModelCart cart, List<Item> items) {
+        record Source(ModelEvent event, Item item, String channel, boolean isCharged) {}
+        Map<Source, Integer> remainingCounts = new LinkedHashMap<>();
+        for (Line line : cart.lines) {
+            if (line.isActive() && line.event.state != EventState.CANCELLED) {
+                Item item = line.item.hasSeats()
+                        ? line.item
+                        : Item.ofCount(line.event.id, line.item.section(), CatalogLimits.MAX_CART_SEATS);
+                remainingCounts.merge(
+                        new Source(line.event, item, line.channel, line.isCharged && line.event.group != 0),
+                        line.item.count(),
+                        Integer::sum);
+            }
+        }
         Map<Integer, Line> keptLines = new HashMap<>();
-        Map<Line, Integer> usedCounts = new HashMap<>();
-        for (int index = 0; index < items.size(); index++) {
-            Item item = items.get(index);
-            for (Line line : cart.lines) {
-                int usedCount = usedCounts.getOrDefault(line, 0) + item.count();
-                if (line.isActive()
-                        && line.event.state != EventState.CANCELLED
-                        && line.item.contains(item)
-                        && usedCount <= line.item.count()) {
-                    usedCounts.put(line, usedCount);
-                    var keptLine = new Line(line.event, item, line.channel);
-                    keptLine.isCharged = line.isCharged;
-                    keptLines.put(index, keptLine);
-                    break;
+        for (int maxSurplus : new int[] {0, Integer.MAX_VALUE}) {
+            for (int index = 0; index < items.size(); index++) {
+                Item item = items.get(index);
+                for (var remaining : remainingCounts.entrySet()) {
+                    Source source = remaining.getKey();
+                    int surplus = remaining.getValue() - item.count();
+                    if (!keptLines.containsKey(index)
+                            && source.item.contains(item)
+                            && surplus >= 0
+                            && surplus <= maxSurplus) {
+                        remaining.setValue(surplus);
+                        var keptLine = new Line(source.event, item, source.channel);
+                        keptLine.isCharged = source.isCharged;
+                        keptLines.put(index, keptLine);
+                    }
                 }
             }
         }

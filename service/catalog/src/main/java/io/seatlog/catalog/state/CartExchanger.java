@@ -8,7 +8,9 @@ import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -122,30 +124,52 @@ final class CartExchanger {
 
     /** Returns, by reference, each requested item that is part of an old one, with that one's pool and charge. */
     private long[] findKeptItems(CartRequest request, NamedEvents named, Cart oldCart) {
+        Map<Long, Integer> remainingCounts = countKeepableSeats(named, oldCart);
         long[] keptItems = new long[request.getReferenceCount()];
-        for (int index = 0; index < oldCart.itemCount; index++) {
-            long oldItem = oldCart.items[index];
-            Event event = tables.accessEvent(oldItem);
-            if (!isActive(oldCart, oldItem) || event.getState(named.getTimeMs()) == EventState.CANCELLED) {
-                continue;
-            }
-            Item old = event.unpackItem(oldItem);
-            int remainingCount = old.count();
+        // Equal counts go first, so that a smaller item does not use up part of a larger one's general admission.
+        for (boolean needsEqualCount : new boolean[] {true, false}) {
             for (int item = request.getItemStart(); item < keptItems.length; item++) {
                 int count = request.getSeatCount(item);
-                // A request for the best available seats has the first seat -1, and so matches only general admission.
-                int shift = request.getFirstSeat(item) - old.firstSeat();
-                if (keptItems[item] == Allocator.UNALLOCATED
-                        && request.getEventId(item) == old.event()
-                        && request.getSection(item) == old.section()
-                        && (old.hasSeats() ? shift >= 0 && shift + count <= old.count() : shift == 0)
-                        && count <= remainingCount) {
-                    remainingCount -= count;
-                    keptItems[item] = PackedItem.selectSeats(oldItem, shift, count);
+                for (Map.Entry<Long, Integer> remaining : remainingCounts.entrySet()) {
+                    long oldItem = remaining.getKey();
+                    int shift = findShift(request, item, oldItem);
+                    if (keptItems[item] == Allocator.UNALLOCATED
+                            && shift >= 0
+                            && (needsEqualCount ? count == remaining.getValue() : count <= remaining.getValue())) {
+                        remaining.setValue(remaining.getValue() - count);
+                        keptItems[item] = PackedItem.selectSeats(oldItem, shift, count);
+                    }
                 }
             }
         }
         return keptItems;
+    }
+
+    /** Returns the count of each item, in the cart's order. General admission with the same section, pool and charge is one item. */
+    private Map<Long, Integer> countKeepableSeats(NamedEvents named, Cart cart) {
+        Map<Long, Integer> counts = new LinkedHashMap<>();
+        for (int index = 0; index < cart.itemCount; index++) {
+            long item = cart.items[index];
+            Event event = tables.accessEvent(item);
+            if (isActive(cart, item) && event.getState(named.getTimeMs()) != EventState.CANCELLED) {
+                long key = event.unpackItem(item).hasSeats() ? item : PackedItem.selectSeats(item, 0, 1);
+                counts.merge(key, PackedItem.getCount(item), Integer::sum);
+            }
+        }
+        return counts;
+    }
+
+    /** Returns the position of a requested item's seats in {@code oldItem}, which is 0 for general admission, or a negative number. */
+    private int findShift(CartRequest request, int item, long oldItem) {
+        Event event = tables.accessEvent(oldItem);
+        if (request.getEventId(item) != event.getId()) {
+            return -1;
+        }
+        Item old = event.unpackItem(oldItem);
+        // A request for the best available seats has the first seat -1, and so matches only general admission.
+        int shift = request.getFirstSeat(item) - old.firstSeat();
+        boolean isWithin = old.hasSeats() ? shift + request.getSeatCount(item) <= old.count() : shift == 0;
+        return isWithin && request.getSection(item) == old.section() ? shift : -1;
     }
 
     private @Nullable Failure checkAgainstInactiveItems(CartRequest request, NamedEvents named) {

@@ -52,6 +52,16 @@ class PartialExchangeTest extends CatalogDriver {
     }
 
     @Test
+    void keepsGeneralAdmissionInAnyOrderAndDivision() {
+        buyCart(9, 42, generalSeats(1, 2), generalSeats(1, 1), generalSeats(2, 1));
+        expect(OK, new CloseEvent(1, 0));
+
+        expect(OK, createExchange(42, 2, generalSeats(1, 1), generalSeats(1, 2)));
+        expect(NOT_ON_SALE, createExchange(42, 3, generalSeats(1, 4)));
+        expect(OK, createExchange(42, 3, generalSeats(1, 3)));
+    }
+
+    @Test
     void firstClusterVersionRejectsIt() {
         catalog.setClusterVersion(Epoch.FIRST_CLUSTER_VERSION);
         buyCart(9, 42, namedSeats(1, 0, 2), namedSeats(2, 0, 2));

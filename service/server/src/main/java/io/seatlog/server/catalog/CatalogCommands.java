@@ -68,17 +68,23 @@ final class CatalogCommands {
     }
 
     /** Only its execution shows whether an exchange refunds seats, so the command carries the restriction. */
-    static CatalogCommand applyScopes(CatalogCommand command, Caller caller, CommandLog log) {
-        if (command instanceof Exchange exchange && (exchange.keepsSeatCount() || !caller.hasScope(Scope.REFUND))) {
+    static CatalogCommand applyScopes(CatalogCommand command, Caller caller, CommandLog log)
+            throws InvalidInputException {
+        if (command instanceof Exchange exchange && exchange.keepsSeatCount()) {
+            requireSecondVersion("keeps_seat_count", log);
+        } else if (command instanceof Exchange exchange && !caller.hasScope(Scope.REFUND)) {
             return exchange.withKeepsSeatCount(log.getClusterVersion() >= Epoch.SECOND_CLUSTER_VERSION);
-        }
-        if (command instanceof ImportCarts imported
-                && imported.areTransferred()
-                && log.getClusterVersion() < Epoch.SECOND_CLUSTER_VERSION) {
-            // As on a replica of release 0.5.0, which does not know the field.
-            return new ImportCarts(imported.carts());
+        } else if (command instanceof ImportCarts imported && imported.areTransferred()) {
+            requireSecondVersion("transferred", log);
         }
         return command;
+    }
+
+    private static void requireSecondVersion(String field, CommandLog log) throws InvalidInputException {
+        if (log.getClusterVersion() < Epoch.SECOND_CLUSTER_VERSION) {
+            throw new InvalidInputException(
+                    field, "is true, which needs cluster version 2; run `seatlog upgrade finalize` first");
+        }
     }
 
     /** Returns the cart that an executed {@code read} has found. */

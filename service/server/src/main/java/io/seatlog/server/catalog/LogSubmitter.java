@@ -37,12 +37,12 @@ public final class LogSubmitter implements CatalogSubmitter {
             return CompletableFuture.completedFuture(
                     createRefusal().setRequestId(requestId).build());
         }
+        CatalogCommand restricted = CatalogCommands.applyScopes(command, caller, log);
         CatalogStreamFormat format = formats.get();
         var response = new CompletableFuture<CatalogResponse>();
         dispatcher.submitRequest(
                 requestId,
-                (batch, high, low) ->
-                        format.encodeCommand(batch, high, low, CatalogCommands.applyScopes(command, caller, log)),
+                (batch, high, low) -> format.encodeCommand(batch, high, low, restricted),
                 format.getDecoder(),
                 () -> response.complete(format.getDecoder()
                         .getResponse()

@@ -77,6 +77,13 @@ final class ChangeSelection {
                         .toArray();
     }
 
+    /** Returns what replaces {@link #listTerms} in an index of release 0.5.0, which has no term for blocks. Empty if nothing does. */
+    long[] listOldIndexTerms() {
+        return sortedEvents.length == 0 || sortedSeats.length == 0
+                ? new long[0]
+                : new long[] {InventorySchema.getEventTerm(sortedEvents[0])};
+    }
+
     boolean isSelected(Change change) {
         if (sortedEvents.length == 0) {
             return sortedSeats.length == 0 || (!CommandCodec.isCatalogCommand(change) && hasSelectedKey(change));

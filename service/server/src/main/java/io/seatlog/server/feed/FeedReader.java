@@ -87,7 +87,8 @@ final class FeedReader {
         this.request = request;
         selection = new ChangeSelection(request.getFilter());
         failedCommands = request.getFailedCommands();
-        scan = new ForwardScan(feed, selection.listTerms(), failedCommands != FailedCommands.FAILED_COMMANDS_NONE);
+        scan = new ForwardScan(feed, selection.listTerms(), failedCommands != FailedCommands.FAILED_COMMANDS_NONE)
+                .withOldIndexTerms(selection.listOldIndexTerms());
         if (failedCommands == FailedCommands.UNRECOGNIZED) {
             throw new InvalidInputException("failed_commands", request.getFailedCommandsValue(), "0 to 2");
         }

@@ -7,7 +7,6 @@ import io.seatlog.api.ChangeFilter;
 import io.seatlog.api.GetOwnershipRequest;
 import io.seatlog.api.Ownership;
 import io.seatlog.api.SeatState;
-import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CommandCodec;
@@ -18,7 +17,6 @@ import io.seatlog.feed.Change;
 import io.seatlog.feed.ChangeBlock;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.feed.CompleteTimes;
-import io.seatlog.feed.ForwardScan;
 import io.seatlog.feed.MissingChangesException;
 import io.seatlog.mapping.RequestMapper;
 import io.seatlog.seats.SeatOperation;
@@ -36,7 +34,7 @@ import java.util.function.Predicate;
 final class OwnershipFinder {
     private record SeatChange(Ownership.Builder ownership, boolean isExtension) {}
 
-    private record EventChange(Ownership.Builder ownership, CatalogRecord record, long rankMicros) {}
+    private record EventChange(Ownership.Builder ownership, CatalogRecord record) {}
 
     private final GetOwnershipRequest request;
     private final ChangeSelection selection;
@@ -118,18 +116,28 @@ final class OwnershipFinder {
         return Ownership.newBuilder().setState(SeatState.FREE);
     }
 
-    /** The times of an event's changes never decrease. */
     private Ownership.Builder findEventSeat(ChangeFeed feed, long throughMicros, long atMillis)
             throws MissingChangesException, StatusException {
         long[] terms =
                 Longs.concat(selection.listTerms(), new long[] {InventorySchema.getCreationTerm(request.getEvent())});
-        var scan = new BackwardScan(feed, terms, throughMicros);
+        Ownership.Builder ownership = scanEventSeat(new BackwardScan(feed, terms, throughMicros), atMillis);
+        // In an old index, blocks and the archiving take a scan of the whole event. They do not affect a sold seat.
+        return ownership.getState() == SeatState.SOLD
+                ? ownership
+                : scanEventSeat(
+                        new BackwardScan(feed, terms, throughMicros).withOldIndexTerms(selection.listOldIndexTerms()),
+                        atMillis);
+    }
+
+    /** The times of an event's changes never decrease. */
+    private Ownership.Builder scanEventSeat(BackwardScan scan, long atMillis)
+            throws MissingChangesException, StatusException {
         var history = new EventSeatHistory(
                 Item.ofSeats(request.getEvent(), request.getSection(), request.getSeat(), 1), atMillis);
         for (ChangeBlock block = scan.readPreviousBlock(); block != null; block = scan.readPreviousBlock()) {
             for (EventChange change : decodeChanges(block, this::concernsEventSeat, OwnershipFinder::decodeEventChange)
                     .reversed()) {
-                if (change.ownership().getChangedAtMs() <= atMillis && isIndexed(feed, change)) {
+                if (change.ownership().getChangedAtMs() <= atMillis) {
                     Ownership.Builder ownership = history.addEarlierChange(change.record(), change.ownership());
                     if (ownership != null) {
                         return ownership;
@@ -149,16 +157,6 @@ final class OwnershipFinder {
             return CommandCodec.readSubjectId(change) == request.getEvent();
         }
         return selection.isSelected(change);
-    }
-
-    /** Release 0.5.0 indexed no blocks. A scan can meet one by chance, and would miss its unblock. */
-    private boolean isIndexed(ChangeFeed feed, EventChange change) throws MissingChangesException {
-        return !(change.record().command() instanceof CatalogCommand.Block)
-                || new ForwardScan(feed, new long[] {InventorySchema.getChannelTerm(request.getEvent())}, false)
-                                .readChanges(change.rankMicros() - 1)
-                                .block()
-                                .changeCount()
-                        > 0;
     }
 
     private static <T> List<T> decodeChanges(
@@ -202,6 +200,6 @@ final class OwnershipFinder {
         String operation = ChangeJson.findOperationField(RequestMapper.toRequest(record.command()))
                 .getJsonName();
         long timeMs = ((CatalogResult.Success) record.result()).timeMs();
-        return new EventChange(describeRequest(change, operation, timeMs), record, change.getRankMicros());
+        return new EventChange(describeRequest(change, operation, timeMs), record);
     }
 }

@@ -13,6 +13,7 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.server.catalog.ExchangeRetries;
 import io.seatlog.server.memory.MemoryAccount.Reservation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,7 +80,11 @@ public final class AccountedLog implements CommandLog {
         releaseSettledGrowth();
         var blocks = new BlockReservation();
         Reservation reservation = reserveMemory(reader, isRetry, blocks);
-        var target = new ReleasingListener(reservation, blocks.work, commands.commandCount(), listener);
+        var target = new ReleasingListener(
+                reservation,
+                blocks.work,
+                commands.commandCount(),
+                new ExchangeRetries(commands, findResults, listener));
         BitSet refused = reservation.refusedIndexes();
         refused.or(blocks.refusedIndexes);
         BitSet oversized = reservation.oversizedIndexes();
