@@ -16,9 +16,6 @@ import io.seatlog.core.model.HeapBudget;
  */
 public record HeapShares(
         long maxStateBytes, long maxGrowthBytes, long maxResultBytes, long spareBytes, int replicaCount) {
-    /** The catalog numbers its cells of 64 bytes with 31 bits, which last for 128 GiB. */
-    private static final long MAX_STATE_BYTES = 120L << 30;
-
     private static final int GROWTH_DIVISOR = 4;
 
     /** The log keeps this fraction of its limit in addition, for results in flight. */
@@ -37,9 +34,7 @@ public record HeapShares(
         long limitBytes = status.metrics().getOrDefault(Metric.DEDUPLICATION_LIMIT_BYTES, Long.MAX_VALUE / 2);
         long freeBytes = Math.max(0, limitBytes - status.metrics().getOrDefault(Metric.DEDUPLICATION_BYTES, 0L));
         return new HeapShares(
-                Math.min(
-                        MAX_STATE_BYTES,
-                        inventory.getMaxStateBytes().orElseThrow() + HeapBudget.computeMaxExcessBytes(limitBytes)),
+                inventory.getMaxStateBytes().orElseThrow() + HeapBudget.computeMaxExcessBytes(limitBytes),
                 limitBytes / GROWTH_DIVISOR,
                 freeBytes / RESULT_COPY_COUNT + limitBytes / RESULT_DIVISOR,
                 status.metrics().getOrDefault(Metric.SPARE_HEAP_BYTES, Long.MAX_VALUE),
