@@ -60,6 +60,8 @@ At 600,000 commands/s, that is 1.2% of the executor, and 2% of one core for the 
 Fewer open holds fit. With 1 GiB, 110,000 carts in four events with ticket limits fit, where 656,000 did that could not be bought.
 Over half of their charge is for an owner's index of holds, which most never get, but which one small hold can build for all of an owner's carts.
 
+A cluster of 0.5.0 that had refused everything after 1,216 of those purchases sold all the others once it was restarted with this code and the same heap.
+
 ## What remains
 
 - **New carts can be refused within `catalog_seats`.** Released carts follow the command rate, so no reserve per seat suffices; [the worst case](catalog-memory.md#the-state) is 300 bytes per seat.
