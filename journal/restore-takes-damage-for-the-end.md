@@ -16,3 +16,17 @@ archive's new `archive.span`. Without `--time`, any of these is an error. `backu
 **Limit.** A replica's directory, or an archive of 0.5.0, that has lost its last segment together with its index leaves no evidence.
 
 **Test.** `FeedArchiveTest`. The earlier tests damaged only replicas' feeds, which peers repair, and the simulator runs no tools.
+
+## The end of the disks is taken for the present
+
+A reviewer (a model) filled every feed disk, and sold 400 more seats. `backup-feed` exited with 0, and the advanced backup had 10 of 410 sales.
+The command derived the archive's span only from the replicas' disks. Even a healthy disk trails the acknowledgements by up to 250 ms.
+
+`FeedFlusher` now reads the replicas' cluster time, adds the 100 ms by which execution may lead it, and requests writes until one disk is complete through that time.
+If the archive then ends earlier, the exit code is 1. It uses only fields that 0.5.0 sends.
+
+- Failing on a replica's report of a write failure would miss a stalled feed, and fail needlessly while another replica writes.
+- The operator's clock can differ from the cluster time.
+
+It costs a few polls of 100 ms, and 10 s with replicas of 0.5.0, which state no complete time. A cluster without a quorum now gives 1, since its feeds do not advance.
+The test is `BackupFeedCommandTest`; the earlier tests repeated the command until the archive was long enough.

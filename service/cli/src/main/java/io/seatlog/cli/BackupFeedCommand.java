@@ -19,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
         description = "Verify an archive of the change feed, and add what it lacks from the replicas' disks.",
         exitCodeListHeading = "Exit codes:%n",
         exitCodeList = {
-            "0:The archive is intact, and has no gap",
+            "0:The archive is intact, has no gap, and has every change acknowledged before the start",
             "1:It lacks changes, or another error",
             "2:Invalid input",
             "4:Too few replicas have answered"
@@ -61,6 +61,12 @@ final class BackupFeedCommand extends ClientCommand {
         if (!summary.missingSpans().isEmpty()) {
             output.printError(
                     "run the command again; if no replica has them any longer, start a new archive and take a backup");
+            return ExitCode.ERROR;
+        }
+        if (!summary.isCurrent()) {
+            output.printError(
+                    "%s may lack acknowledged changes after %s, since no replica has written later ones to its feed; see 'seatlog status'"
+                            .formatted(directory, summary.spans().getLast().through()));
             return ExitCode.ERROR;
         }
         return ExitCode.OK;

@@ -113,13 +113,10 @@ class FeedHistoryTest {
                             .errors())
                     .contains("lacks the changes after");
             long endMillis = separateCommands(cluster);
-            while ((archiveEndMillis = CliResult.runCommand("backup-feed", archive, "--config", directory, "--json")
-                            .parseJson()
-                            .at("/ranges/0/throughMs")
-                            .asLong())
-                    < endMillis) {
-                Thread.sleep(200);
-            }
+            CliResult archived = CliResult.runCommand("backup-feed", archive, "--config", directory, "--json");
+            requireSuccess(archived);
+            archiveEndMillis = archived.parseJson().at("/ranges/0/throughMs").asLong();
+            assertThat(archiveEndMillis).isGreaterThanOrEqualTo(endMillis);
             assertThat(readPages(cluster, "event=7&section=0&seat=1").get(1).toString())
                     .contains(
                             "\"operation\":\"purchase\",\"cartId\":9,\"owner\":42",

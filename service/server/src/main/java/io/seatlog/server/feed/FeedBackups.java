@@ -3,17 +3,12 @@ package io.seatlog.server.feed;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.RangeSet;
-import io.grpc.ManagedChannel;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.seatlog.api.FeedBlock;
-import io.seatlog.api.FeedReplicationGrpc;
-import io.seatlog.api.ReadFeedBlocksRequest;
 import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Epoch;
@@ -33,6 +28,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -47,6 +43,7 @@ public final class FeedBackups {
     /**
      * @param missingSpans what the archive should have, and no replica has delivered
      * @param repairedSpans what was damaged, and has been copied again
+     * @param isCurrent whether the last span reaches every change that was acknowledged before the update started
      * @param failures why a replica has not answered, by its name
      */
     public record ArchiveSummary(
@@ -54,6 +51,7 @@ public final class FeedBackups {
             List<Span> missingSpans,
             List<Span> repairedSpans,
             long byteCount,
+            boolean isCurrent,
             SortedMap<String, Status> failures) {}
 
     /** @param requestEnd an earlier request ID is expired in {@code file}, unless its command has succeeded */
@@ -78,20 +76,17 @@ public final class FeedBackups {
             }
         });
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-        List<GrpcFeedPeer> peers = replicas.stream()
-                .map(replica -> new GrpcFeedPeer(options, replica, eventLoops))
-                .toList();
+        Map<ReplicaConfig, GrpcFeedPeer> peers =
+                Maps.toMap(replicas, replica -> new GrpcFeedPeer(options, replica, eventLoops));
         try {
+            var flusher = new FeedFlusher(options, peers);
+            flusher.waitForWrites();
             FeedArchive.Update update = FeedArchive.updateArchive(
                     directory,
                     clusterId,
                     InventorySchema::new,
-                    List.copyOf(peers),
-                    rankMicros -> replicas.stream()
-                            .filter(replica -> !failures.containsKey(replica.name()))
-                            .mapToLong(replica -> fetchCompleteMicros(options, replica, rankMicros))
-                            .max()
-                            .orElse(0));
+                    flusher.listAnsweringPeers(),
+                    flusher::findCompleteMicros);
             return new ArchiveSummary(
                     update.coverage().asRanges().stream()
                             .map(range -> new Span(
@@ -101,39 +96,13 @@ public final class FeedBackups {
                     listSpans(update.missingRanges()),
                     listSpans(update.repairedRanges()),
                     update.byteCount(),
+                    !update.coverage().isEmpty()
+                            && flusher.hasAcknowledgedChanges(update.completeTimes()
+                                    .findCompleteMicros(update.coverage().span().upperEndpoint())),
                     ImmutableSortedMap.copyOfSorted(failures));
         } finally {
-            peers.forEach(GrpcFeedPeer::close);
+            peers.values().forEach(GrpcFeedPeer::close);
             var _ = eventLoops.shutdownGracefully(100, 1000, TimeUnit.MILLISECONDS);
-        }
-    }
-
-    /** Returns 0 if the replica does not state it. */
-    private static long fetchCompleteMicros(GrpcFeedPeer.Options options, ReplicaConfig replica, long rankMicros) {
-        var request = ReadFeedBlocksRequest.newBuilder()
-                .setClusterId(options.clusterId().toString())
-                .setAfterMicros(rankMicros - 1)
-                .setThroughMicros(rankMicros)
-                .build();
-        try {
-            ManagedChannel channel = options.channelBuilders()
-                    .createChannelBuilder(replica.host(), replica.grpcPort())
-                    .proxyDetector(_ -> null)
-                    .maxInboundMessageSize(Integer.MAX_VALUE)
-                    .build();
-            try {
-                return Iterators.getLast(
-                                FeedReplicationGrpc.newBlockingStub(channel)
-                                        .withDeadlineAfter(options.reportTimeout())
-                                        .readFeedBlocks(request),
-                                FeedBlock.getDefaultInstance())
-                        .getCompleteMicros();
-            } finally {
-                channel.shutdownNow();
-            }
-        } catch (IOException | StatusRuntimeException _) {
-            // The archive's complete time is then earlier.
-            return 0;
         }
     }
 
