@@ -3,10 +3,15 @@ package io.seatlog.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogCommand.CreateEvent;
+import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.EventState;
+import io.seatlog.catalog.Item;
+import io.seatlog.catalog.Section;
 import io.seatlog.catalog.state.Catalog;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.BatchReader;
@@ -17,9 +22,11 @@ import io.seatlog.model.ExtremeCommands.Shape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fills a catalog as admission would, and compares its reported size with the objects that it really has. */
 @Tag("slow")
@@ -80,6 +87,40 @@ class CatalogSizeTest {
         catalog.restoreSnapshot(checkpoint);
         checkSize();
         assertThat(catalog.getSize().getTotalBytes()).isLessThan(LIMIT_BYTES / 8);
+    }
+
+    /** An expiry ends the precharge of an owner's index, but the carts stay in it until they are dropped. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void smallHoldDoesNotIndexExpiredCartsOfManyEvents(boolean isRestored) {
+        List<Item> items = LongStream.rangeClosed(1, 64)
+                .mapToObj(eventId -> Item.ofCount(eventId, 0, 1))
+                .toList();
+        for (Item item : items) {
+            requireSuccess(
+                    new CreateEvent(item.event(), EventState.OPEN, 0, 0, 10, 0, List.of(Section.createGeneral(1_000))));
+        }
+        int ownerCount = 100;
+        for (int cartId = 1; cartId <= 5 * ownerCount; cartId++) {
+            requireSuccess(new Hold(cartId, 1 + cartId % ownerCount, 1_000, items));
+        }
+        passTime(2_000);
+        requireSuccess(new Hold(1_000, 1_000, 1_000, items));
+        passTime(1);
+        if (isRestored) {
+            saveChanges();
+            catalog.restoreSnapshot(checkpoint);
+        }
+
+        long maxBytes = catalog.getSize().getTotalBytes() + ROUNDING_BYTES;
+        for (int owner = 1; owner <= ownerCount; owner++) {
+            var hold = new Hold(1_000 + owner, owner, 1_000, items.subList(0, 1));
+            maxBytes += computeMaxGrowthBytes(hold);
+            requireSuccess(hold);
+        }
+        passTime(1);
+
+        assertThat(catalog.getSize().getTotalBytes()).isLessThan(maxBytes);
     }
 
     /** Admits bursts, in which no command sees the growth of the others. */

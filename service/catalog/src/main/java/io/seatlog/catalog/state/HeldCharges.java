@@ -203,13 +203,40 @@ final class HeldCharges {
         }
     }
 
-    /** For one held cart in {@link #SAMPLE_INTERVAL}, gives an owner with many the missing index of all of them. */
+    /**
+     * For one held cart in {@link #SAMPLE_INTERVAL}, gives an owner with many the missing index of all of them. A cart with several
+     * charges is always checked: its own command has reserved them, and a later, small one has not.
+     */
     void sampleOwner(Cart cart) {
-        if (CatalogKeys.hashId(cart.cartId + cart.slot) % SAMPLE_INTERVAL == 0
+        boolean isSampled = CatalogKeys.hashId(cart.cartId + cart.slot) % SAMPLE_INTERVAL == 0;
+        boolean hasSeveralGroups = hasSeveralGroups(cart);
+        if ((isSampled || hasSeveralGroups)
                 && indexes.findValue(cart.owner) == null
-                && hasManyCarts(cart.owner)) {
+                && (hasManyCarts(cart.owner) || (hasSeveralGroups && countCharges(cart.owner) > MAX_SCANNED_CARTS))) {
             keepIndex(cart.owner);
         }
+    }
+
+    private boolean hasSeveralGroups(Cart cart) {
+        int firstSlot = 0;
+        for (int index = 0; index < cart.itemCount && cart.itemCount > 1; index++) {
+            int groupSlot = getGroupSlot(cart, index);
+            if (groupSlot != 0 && firstSlot != 0 && groupSlot != firstSlot) {
+                return true;
+            }
+            firstSlot = firstSlot == 0 ? groupSlot : firstSlot;
+        }
+        return false;
+    }
+
+    private int countCharges(long owner) {
+        int[] chargeCount = {0};
+        store.heldByOwner.visitCarts(owner, 0, slot -> {
+            store.loadCart(slot, storedCart);
+            chargeCount[0] += listCharges(storedCart).size();
+            return true;
+        });
+        return chargeCount[0];
     }
 
     private boolean hasManyCarts(long owner) {
