@@ -147,6 +147,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [A burst of calls ended as unknown on a healthy cluster](client-burst-ends-unknown.md)
 - [The Java client stayed on a slow link to one replica](client-stays-on-slow-link.md)
 - [With a long `requestTimeout`, the client waited for TCP's backoff](client-waits-for-tcp-backoff.md)
+- [Clients missed changes of the members](clients-miss-member-changes.md)
 - [Log lines overwrote the Java heap](closed-standard-streams.md)
 - [The cluster time checker dropped its bounds](cluster-time-checker-dropped-bounds.md)
 - [Commands succeeded against another cluster](commands-reach-another-cluster.md)
@@ -196,6 +197,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [One retransmission paused a hedge window for up to 5 s](hedge-window-retransmission.md)
 - [The Java client guessed whose link was slow](hedge-window.md)
 - [Hedges made a seat map fail on a slow downlink](hedges-starve-seat-map.md)
+- [Node.js and Python clients stalled or crashed](http-clients-stall-or-crash.md)
 - [HTTP requests with unusual but valid forms](http-conformance.md)
 - [A huge TTL threw instead of failing the future](huge-ttl-throws.md)
 - [`import` misreads a file, and exits with 0](import-misreads-files.md)
@@ -283,6 +285,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [In an overload, the Java client left commands on a slow link](slow-link-in-overload.md)
 - [Very slow peer links stay congested after an overload (open)](slow-links-stay-congested.md)
 - [Two slow disks delay the three healthy replicas](slow-minority-delays-recovery.md)
+- [A burst of small holds exhausted every heap](small-holds-index-expired-carts.md)
 - [A snapshot overwrote a replica with wrong results](snapshot-overwrites-wrong-replica.md)
 - [A stale backoff delays the unanimous ballot](stale-backoff-delays-unanimous-ballot.md)
 - [After a restart, `backup --allow-stale` omits up to 10 s of sales](stale-backup-stops-at-crash-of-peer.md)

@@ -187,7 +187,9 @@ class CatalogClusterTest {
         assertThat(repetition.output()).contains("0 created, 2 existing, 0 failed, 0 opened");
 
         requireSuccess(client.closeEvent(101, 0));
-        assertThat(runImport(text).errors()).contains("event 101 remains CLOSED");
+        CliResult afterClosing = runImport(text);
+        assertThat(afterClosing.exitCode()).isEqualTo(ExitCode.EXECUTED_WITH_FAILURE);
+        assertThat(afterClosing.errors()).contains("event 101 remains CLOSED");
         assertThat(readEvent(101).getState()).isEqualTo(EventInfo.State.CLOSED);
     }
 
