@@ -3,6 +3,8 @@ import { createInterface } from "node:readline";
 import { InvalidRequestError, SeatlogClient, UnavailableError } from "../src/index.js";
 
 const client = new SeatlogClient({ endpoints: process.argv.slice(2) });
+// A command must not be what moves the consumer to another replica.
+const consumer = new SeatlogClient({ endpoints: process.argv.slice(2) });
 let cursor: string | undefined;
 
 async function runOperation([operation, seat, owner, requestId]: string[]): Promise<string> {
@@ -11,7 +13,7 @@ async function runOperation([operation, seat, owner, requestId]: string[]): Prom
     return `${result.outcome} ${result.status}`;
   }
   if (operation === "read") return (await client.getSeat(Number(seat))).state;
-  const page = await client.readChanges({ ...(cursor ? { cursor } : { from: "oldest" }), waitMs: 500 });
+  const page = await consumer.readChanges({ ...(cursor ? { cursor } : { from: "oldest" }), waitMs: 500 });
   cursor = page.cursor;
   return page.changes.flatMap((change) => change.seats ?? []).join(" ");
 }
@@ -25,3 +27,4 @@ for await (const line of createInterface({ input: process.stdin })) {
   }
 }
 client.close();
+consumer.close();

@@ -4,7 +4,8 @@ import sys
 
 from seatlog import InvalidRequestError, SeatlogClient, UnavailableError
 
-with SeatlogClient(sys.argv[1:]) as client:
+# A command must not be what moves the consumer to another replica.
+with SeatlogClient(sys.argv[1:]) as client, SeatlogClient(sys.argv[1:]) as consumer:
     cursor = None
     for line in sys.stdin:
         try:
@@ -15,7 +16,7 @@ with SeatlogClient(sys.argv[1:]) as client:
                 case ["read", seat]:
                     answer = client.get_seat(int(seat)).state
                 case _:
-                    page = client.read_changes(cursor=cursor, start=None if cursor else "oldest", wait_ms=500)
+                    page = consumer.read_changes(cursor=cursor, start=None if cursor else "oldest", wait_ms=500)
                     cursor = page.cursor
                     answer = " ".join(str(number) for change in page.changes for number in change.seats)
         except InvalidRequestError:
