@@ -103,10 +103,9 @@ class FullHeapTest {
 
     @Test
     void retryOverHttpGetsItsResultFromAFullCatalog() throws Exception {
-        requireSuccess(List.of(new CreateEvent(1, List.of(Section.createSeated(1_000_000, 100)))));
-        requireSuccess(List.of(new CreateEvent(2, Collections.nCopies(5, Section.createSeated(1_000_000, 100)))));
+        // The event is larger than the margin within which retries are proposed.
         String body = """
-                {"requestId": "%s", "eventId": 3, "state": "OPEN", "sections": [%s]}""".formatted(RequestIds.createRequestId(), String.join(",", Collections.nCopies(4, """
+                {"requestId": "%s", "eventId": 3, "state": "OPEN", "sections": [%s]}""".formatted(RequestIds.createRequestId(), String.join(",", Collections.nCopies(9, """
                                 {"kind": "SEATED", "capacity": 1000000, "rowLength": 100}""")));
         String firstResponse = postEvent(body);
         assertThat(firstResponse).contains("\"OK\"");
@@ -121,7 +120,10 @@ class FullHeapTest {
     @Test
     void capacityRefusesOnlyAChangeThatLeavesTheCatalogLessRoom() throws Exception {
         requireSuccess(List.of(new CreateEvent(2, Collections.nCopies(5, Section.createSeated(1_000_000, 100)))));
-        fillChannels();
+        for (int channel = 0; !isCatalogFull(); ) {
+            var block = new CatalogCommand.Block(2, 0, "c" + channel, List.of(Item.ofSeats(2, 0, channel, 1)));
+            channel += client.submit(RequestMapper.toRequest(block)).join() instanceof Executed ? 1 : 0;
+        }
 
         CliResult result = CliResult.runCommand("capacity", "seat_count=300000", "--config", cluster.getConfigFile());
         assertThat(result.errors()).contains("for the state beyond its reserve", "raise -Xmx");
@@ -131,9 +133,17 @@ class FullHeapTest {
     }
 
     private void fillChannels() {
-        for (int channel = 0; !isCatalogFull(); ) {
-            var block = new CatalogCommand.Block(2, 0, "c" + channel, List.of(Item.ofSeats(2, 0, channel, 1)));
-            channel += client.submit(RequestMapper.toRequest(block)).join() instanceof Executed ? 1 : 0;
+        for (long eventId = 100; !isCatalogFull(); eventId++) {
+            List<CatalogCommand> burst = new ArrayList<>();
+            burst.add(new CreateEvent(eventId, Collections.nCopies(4_096, Section.createGeneral(1))));
+            for (int channel = 0; channel < 63; channel++) {
+                burst.add(new CatalogCommand.Block(
+                        eventId, 0, "c" + channel, List.of(Item.ofCount(eventId, channel, 1))));
+            }
+            List<CatalogRequest> requests =
+                    burst.stream().map(RequestMapper::toRequest).toList();
+            submitRequests(requests.subList(0, 1));
+            submitRequests(requests.subList(1, requests.size()));
         }
     }
 
