@@ -133,7 +133,10 @@ class FullHeapTest {
     }
 
     private void fillChannels() {
-        for (long eventId = 100; !isCatalogFull(); eventId++) {
+        // The first notice can be for a replica that lacks the event, and so assumes the largest channel.
+        int fullCount = 0;
+        for (long eventId = 100; fullCount < 4; eventId++) {
+            fullCount += isCatalogFull() ? 1 : 0;
             List<CatalogCommand> burst = new ArrayList<>();
             burst.add(new CreateEvent(eventId, Collections.nCopies(4_096, Section.createGeneral(1))));
             for (int channel = 0; channel < 63; channel++) {
