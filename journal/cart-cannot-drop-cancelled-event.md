@@ -30,4 +30,8 @@ The benchmark's model cannot ask for the version, and moves to the second at the
 
 **Why the checkers missed it.** The model had the same rule, and random exchanges almost never named a cart's own seats. `RandomCommands.withPartialExchanges` now does.
 
-**Tests.** `PartialExchangeTest`, `ExchangeScopeTest`, `ExchangeRetriesTest`, and the tutorial.
+**Another tester (a model) found two in that repair,** both on a node that had missed the finalization. A paused reader forwarded 20 of 20 exchanges of a `sell` token without the restriction,
+and an empty voter called the retry of an executed exchange invalid. While it knows only version 1, a node that [may be outdated](final-answer-beside-open-attempt.md) now refuses both.
+A reader learns the version by polling, so it can apply the old rule for 500 ms after the finalization, or after it has caught up. Closing that needs a field in which it forwards the caller's scopes.
+
+**Tests.** `PartialExchangeTest`, `ExchangeScopeTest`, `ExchangeRetriesTest`, `CatalogCommandsTest`, and the tutorial.

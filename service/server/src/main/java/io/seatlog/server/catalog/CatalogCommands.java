@@ -73,6 +73,11 @@ final class CatalogCommands {
         if (command instanceof Exchange exchange && exchange.keepsSeatCount()) {
             requireSecondVersion("keeps_seat_count", log);
         } else if (command instanceof Exchange exchange && !caller.hasScope(Scope.REFUND)) {
+            // A node that has missed the finalization must not submit it without the restriction.
+            if (log.getClusterVersion() < Epoch.SECOND_CLUSTER_VERSION
+                    && !log.getStatus().hasLatestEpoch()) {
+                throw InvalidInputException.createOutdatedError();
+            }
             return exchange.withKeepsSeatCount(log.getClusterVersion() >= Epoch.SECOND_CLUSTER_VERSION);
         } else if (command instanceof ImportCarts imported && imported.areTransferred()) {
             requireSecondVersion("transferred", log);
@@ -82,7 +87,7 @@ final class CatalogCommands {
 
     private static void requireSecondVersion(String field, CommandLog log) throws InvalidInputException {
         if (log.getClusterVersion() < Epoch.SECOND_CLUSTER_VERSION) {
-            throw new InvalidInputException(
+            throw InvalidInputException.createVersionError(
                     field, "is true, which needs cluster version 2; run `seatlog upgrade finalize` first");
         }
     }

@@ -37,7 +37,18 @@ public final class LogSubmitter implements CatalogSubmitter {
             return CompletableFuture.completedFuture(
                     createRefusal().setRequestId(requestId).build());
         }
-        CatalogCommand restricted = CatalogCommands.applyScopes(command, caller, log);
+        CatalogCommand restricted;
+        try {
+            restricted = CatalogCommands.applyScopes(command, caller, log);
+        } catch (InvalidInputException error) {
+            if (!error.needsRefusal(dispatcher::hasLatestEpoch)) {
+                throw error;
+            }
+            return CompletableFuture.completedFuture(createRefusal()
+                    .setStatus(Status.NO_QUORUM)
+                    .setRequestId(requestId)
+                    .build());
+        }
         CatalogStreamFormat format = formats.get();
         var response = new CompletableFuture<CatalogResponse>();
         dispatcher.submitRequest(

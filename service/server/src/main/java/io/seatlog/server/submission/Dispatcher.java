@@ -137,7 +137,7 @@ public final class Dispatcher implements BatchSubmitter {
     }
 
     private Result refuseIfOutdated(InvalidInputException error, String requestId) throws InvalidInputException {
-        if (!error.isBeyondCapacity() || hasLatestEpoch()) {
+        if (!error.needsRefusal(this::hasLatestEpoch)) {
             throw error;
         }
         return ResultDecoder.createOverloadedResult(requestId).toBuilder()

@@ -3,6 +3,7 @@ package io.seatlog.server.submission;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
 /** A request that is invalid and changed nothing. It has no stack trace, because a client can cause one per command. */
@@ -12,7 +13,8 @@ public final class InvalidInputException extends Exception {
 
     private final String field;
     private final String problem;
-    private boolean isBeyondCapacity;
+    private boolean dependsOnEpoch;
+    private boolean isOutdated;
 
     public InvalidInputException(String field, String problem) {
         super(field + " " + problem, null, false, false);
@@ -27,13 +29,27 @@ public final class InvalidInputException extends Exception {
     /** Returns the error for a numbered seat outside {@code seatCount}, the capacity that this process knows. */
     public static InvalidInputException createSeatError(String field, int seat, int seatCount) {
         var error = new InvalidInputException(field, seat, "a seat from 0 to " + (seatCount - 1));
-        error.isBeyondCapacity = seat >= seatCount;
+        error.dependsOnEpoch = seat >= seatCount;
         return error;
     }
 
-    /** Whether a later epoch can have made the request valid, so that an outdated replica must refuse it instead. */
-    public boolean isBeyondCapacity() {
-        return isBeyondCapacity;
+    /** Returns an error that holds only under the cluster version that this process knows. */
+    public static InvalidInputException createVersionError(String field, String problem) {
+        var error = new InvalidInputException(field, problem);
+        error.dependsOnEpoch = true;
+        return error;
+    }
+
+    /** Returns an error that is always reported as a refusal. */
+    public static InvalidInputException createOutdatedError() {
+        var error = new InvalidInputException("epoch", "may be outdated on this node");
+        error.isOutdated = true;
+        return error;
+    }
+
+    /** Whether a later epoch can have made the request valid, so that it must be refused instead. */
+    public boolean needsRefusal(BooleanSupplier hasLatestEpoch) {
+        return isOutdated || (dependsOnEpoch && !hasLatestEpoch.getAsBoolean());
     }
 
     /** Returns client-supplied text in quotes, truncated to bound the message length. */

@@ -144,7 +144,7 @@ public final class StreamSession {
                         requestIds.getLong(RequestIds.BYTES * index + Long.BYTES),
                         transport.getCaller());
             } catch (InvalidInputException exception) {
-                if (exception.isBeyondCapacity() && !log.hasLatestEpoch()) {
+                if (exception.needsRefusal(log::hasLatestEpoch)) {
                     addFailure(firstSequence + index, Status.NO_QUORUM, OutcomeDecoder.OVERLOADED_RETRY_MILLIS);
                 } else {
                     addFailure(firstSequence + index, Status.INVALID, 0);
