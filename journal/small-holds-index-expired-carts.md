@@ -13,6 +13,7 @@ The catalog grew from 170 to 1,382 MiB against a limit of 215. All replicas exit
 | **Index an owner as soon as a cart of several groups takes it beyond four charges** | Chosen. That command has reserved its charges |
 
 A later command now indexes at most eight earlier charges. A restore applies the same rule. No result changes.
+On processes, the first holds are now refused at the limit. With 2,500 owners they fit, and the burst leaves the catalog at 200 MiB.
 
 **Cost.** A hold with several limit groups scans its owner's carts once more, and one with five or more keeps its index until it is dropped.
 
