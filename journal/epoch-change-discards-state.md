@@ -30,3 +30,8 @@ Now the simulator has restores of up to 12 s, crashes all other members at the f
 On the old rules, 101 of 1,000 seeds fail that check, and `founding.pml -DLEAVE_ON_TIMER` loses the state.
 
 **Tests.** `EpochChangeTest.finalStateSurvivesTheLossOfTheOnlyMemberThatHasStartedTheNextEpoch`, `EpochReplayTest`, `EpochAdminTest`.
+
+## A race in the fix
+
+`member list --update-config` writes an epoch only once a disk has its start. It asked once, so 25 ms after a promotion it exited with 5 although the members served; `MembershipTest` failed in one run of CI.
+It now waits for that start, as the commands that change the epoch do.

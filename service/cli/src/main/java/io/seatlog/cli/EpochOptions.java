@@ -162,12 +162,13 @@ final class EpochOptions {
     }
 
     /** Also writes a later epoch with the same members, and returns the exit code. */
-    int updateConfig(EpochView view) throws IOException {
+    int updateConfig(EpochView view) throws IOException, InterruptedException {
         if (view.config().getEpochNumber() == storedConfig.getEpochNumber()) {
             return ExitCode.OK;
         }
         // A replica with the new file votes in no earlier epoch, which may still need it.
-        if (!view.hasStarted()) {
+        // Members can serve before their disks have the epoch's start.
+        if (!view.hasStarted() && !admin.waitUntilStarted(view, view.epoch(), timeout)) {
             printError(
                     "epoch %d has not started, so the file is unchanged. Keep every member running, and repeat the command."
                             .formatted(view.epoch().getNumber()));
