@@ -16,3 +16,5 @@
 **Cost.** From one or two members, the growth waits until enough newcomers have copied the feed. While a peer is down, a laggard waits for a source whose feed cannot be opened.
 
 **Tests.** `EpochChangeTest.maxFailuresRisesOnlyWhenEnoughMembersHaveTheHistory`, `HistoryBoundsTest` and `FeedDiskFaultTest`. The simulator lowered a member's history only in a replacement, and one test of the feed expected completeness beside a silent peer.
+
+**A race in the fix.** The evidence takes a round of reports, so `member remove` was refused just after a new cluster had begun to serve; `MembershipTest` failed in one run of CI. The command now repeats that refusal for 3 s.

@@ -26,6 +26,9 @@ import picocli.CommandLine.Spec;
 final class EpochOptions {
     private static final int START_TIMEOUT_FACTOR = 3;
 
+    private static final int MAX_HISTORY_ATTEMPTS = 7;
+    private static final Duration HISTORY_RETRY_DELAY = Duration.ofMillis(500);
+
     /** A command's work, which returns its exit code. */
     interface Action {
         int runAction(EpochView view) throws IOException, InterruptedException;
@@ -70,10 +73,27 @@ final class EpochOptions {
         return action.runAction(view);
     }
 
+    /** Just after its start, a member lacks the peers' reports that show its history to be complete. */
+    private void requestChange(EpochView view, Epoch successor) throws InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                admin.requestChange(view, successor);
+                return;
+            } catch (StatusRuntimeException exception) {
+                if (attempt == MAX_HISTORY_ATTEMPTS
+                        || !EpochAdmin.isRefusal(exception.getStatus())
+                        || !String.valueOf(exception.getMessage()).contains("must have the whole history")) {
+                    throw exception;
+                }
+            }
+            Thread.sleep(HISTORY_RETRY_DELAY);
+        }
+    }
+
     /** Returns the exit code, and prints only errors. */
     int startEpoch(EpochView view, Epoch successor) throws InterruptedException {
         try {
-            admin.requestChange(view, successor);
+            requestChange(view, successor);
         } catch (StatusRuntimeException exception) {
             String reason = ReplicaProbe.describeFailure(exception.getStatus(), false);
             if (EpochAdmin.isRefusal(exception.getStatus())) {
