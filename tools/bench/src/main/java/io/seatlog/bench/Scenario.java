@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A named workload with a fault schedule. The resource {@code scenarios.csv} has a row for each, which names its fault
- * file in the resource directory {@code faults}, {@code peaks.csv} can raise its rate for a while, and
+ * file in the resource directory {@code faults}, {@code traffic.csv} can add a peak or bundles, and
  * {@code requirements.csv} has the limits that it must meet.
  *
  * @param batchLimit null for the cluster's default
@@ -57,8 +57,9 @@ public record Scenario(
             "description");
     private static final String REQUIREMENTS_NAME = "requirements.csv";
     private static final List<String> REQUIREMENT_COLUMNS = List.of("scenarios", "measure", "bound", "limit", "except");
-    private static final String PEAKS_NAME = "peaks.csv";
-    private static final List<String> PEAK_COLUMNS = List.of("scenarios", "factor", "start_s", "duration_s");
+    private static final String TRAFFIC_NAME = "traffic.csv";
+    private static final List<String> TRAFFIC_COLUMNS =
+            List.of("scenarios", "peak_factor", "peak_start_s", "peak_duration_s", "bundle_percent");
 
     private static final Splitter NAME_SPLITTER = Splitter.on(';').omitEmptyStrings();
 
@@ -90,14 +91,15 @@ public record Scenario(
     }
 
     private static PlatformTraffic loadTraffic(String name) throws IOException {
-        try (CsvRowReader row = CsvRowReader.fromText(PEAKS_NAME, readResource(PEAKS_NAME), PEAK_COLUMNS)) {
+        try (CsvRowReader row = CsvRowReader.fromText(TRAFFIC_NAME, readResource(TRAFFIC_NAME), TRAFFIC_COLUMNS)) {
             while (row.readNextRow()) {
                 if (NAME_SPLITTER.splitToList(row.getText(0)).contains(name)) {
                     return new PlatformTraffic(
                             false,
                             row.getDouble(1, 1, 100),
                             Duration.ofSeconds(row.getLong(2, 0, Integer.MAX_VALUE)),
-                            Duration.ofSeconds(row.getLong(3, 0, Integer.MAX_VALUE)));
+                            Duration.ofSeconds(row.getLong(3, 0, Integer.MAX_VALUE)),
+                            (int) row.getLong(4, 0, 100));
                 }
             }
         }

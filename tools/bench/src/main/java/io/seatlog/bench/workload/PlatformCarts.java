@@ -47,10 +47,12 @@ final class PlatformCarts {
     }
 
     /** The random choices for one cart. */
-    private record Draw(long cartId, long owner, int rank, int secondRank, long bits) {}
+    private record Draw(long cartId, long owner, int rank, int secondRank, boolean isBundle, long bits) {}
 
     private final PlatformCatalog catalog;
     private final boolean isEven;
+    private final int bundlePercent;
+    private final PlatformBundles bundles;
     private final long seed;
     private final int regionCount;
     private final double logEventCount;
@@ -62,12 +64,14 @@ final class PlatformCarts {
 
     PlatformCarts(
             PlatformCatalog catalog,
-            boolean isEven,
+            PlatformTraffic traffic,
             long seed,
             int regionCount,
             double periodRate,
             double periodCount) {
-        this.isEven = isEven;
+        isEven = traffic.isEven();
+        bundlePercent = traffic.bundlePercent();
+        bundles = new PlatformBundles(catalog);
         this.catalog = catalog;
         this.seed = seed;
         this.regionCount = regionCount;
@@ -114,16 +118,23 @@ final class PlatformCarts {
         long ownerNumber = drawBelow(bits, 3, 100) == 0
                 ? 2 * FIRST_CART_NUMBER + drawBelow(bits, 4, FREQUENT_OWNER_COUNT)
                 : number;
-        return new Draw(catalog.createId(number), catalog.createId(ownerNumber), rank, secondRank, bits);
+        boolean isBundle = bundlePercent > 0 && drawBelow(bits, 14, 100) < bundlePercent;
+        return new Draw(catalog.createId(number), catalog.createId(ownerNumber), rank, secondRank, isBundle, bits);
     }
 
     private List<Long> listEvents(Draw cart) {
+        if (cart.isBundle) {
+            return bundles.listEvents(cart.rank, cart.bits);
+        }
         return cart.secondRank == cart.rank
                 ? List.of(catalog.getEventId(cart.rank))
                 : List.of(catalog.getEventId(cart.rank), catalog.getEventId(cart.secondRank));
     }
 
     private List<Item> drawItems(Draw cart, long bits) {
+        if (cart.isBundle) {
+            return bundles.drawItems(cart.rank, cart.bits, bits);
+        }
         return cart.secondRank == cart.rank
                 ? List.of(drawItem(cart.rank, bits))
                 : List.of(drawItem(cart.rank, bits), drawItem(cart.secondRank, ~bits));
@@ -151,18 +162,25 @@ final class PlatformCarts {
         return capacityShare * catalog.getCapacity(rank) / MEAN_SEATS_PER_CART / (totalCarts * getTrafficShare(rank));
     }
 
+    private double computeShare(Draw cart, double capacityShare, double totalCarts) {
+        double share = computeShare(cart.rank, capacityShare, totalCarts);
+        return cart.isBundle
+                ? Math.min(share, capacityShare * bundles.countCartsForAllSeats() / (totalCarts * bundlePercent / 100))
+                : share;
+    }
+
     private Fate drawFate(Draw cart, int position) {
         double fraction = toFraction(Hashes.mixBits(cart.bits + 9));
-        fraction -= Math.min(0.3, computeShare(cart.rank, 0.1, cartCount));
+        fraction -= Math.min(0.3, computeShare(cart, 0.1, cartCount));
         if (fraction < 0) {
             return Fate.PURCHASED;
         }
-        fraction -= Math.min(0.05, computeShare(cart.rank, 0.03, cartRate * HOLD_TTL_MILLIS / 1e3));
+        fraction -= Math.min(0.05, computeShare(cart, 0.03, cartRate * HOLD_TTL_MILLIS / 1e3));
         if (fraction < 0) {
             return Fate.ABANDONED;
         }
         // An event retains its refunded carts, up to its budget.
-        return position == 0 && fraction < Math.min(0.2, PERIOD_CARTS * computeShare(cart.rank, 1, cartCount))
+        return position == 0 && fraction < Math.min(0.2, PERIOD_CARTS * computeShare(cart, 1, cartCount))
                 ? Fate.REFUNDED
                 : Fate.RELEASED;
     }

@@ -30,7 +30,7 @@ public final class PlatformCatalog {
     private static final int STADIUM_SEATS = 60_000;
     private static final int MIN_SEATS_WITH_GENERAL = 5_000;
     private static final int ROW_LENGTH = 20;
-    private static final int TOUR_EVENTS = 20;
+    static final int TOUR_EVENTS = 20;
     private static final int TICKET_LIMIT = 8;
     private static final int MAX_CLOSED_EVENTS = 500;
     private static final int MIN_EVENTS_WITH_STADIUM = 100;

@@ -8,12 +8,18 @@ import java.time.Duration;
  * @param isEven whether all events are equally popular
  * @param peakFactor the rate during the peak, divided by the rate outside it
  * @param peakStart counts from the end of the warm-up
+ * @param bundlePercent the share of the carts that have 2 to 40 events
  */
-public record PlatformTraffic(boolean isEven, double peakFactor, Duration peakStart, Duration peakDuration) {
-    public static final PlatformTraffic STEADY = new PlatformTraffic(false, 1, Duration.ZERO, Duration.ZERO);
+public record PlatformTraffic(
+        boolean isEven, double peakFactor, Duration peakStart, Duration peakDuration, int bundlePercent) {
+    public static final PlatformTraffic STEADY = new PlatformTraffic(false, 1, Duration.ZERO, Duration.ZERO, 0);
 
     public PlatformTraffic withEvenSpread(boolean isSpreadEvenly) {
-        return new PlatformTraffic(isSpreadEvenly, peakFactor, peakStart, peakDuration);
+        return new PlatformTraffic(isSpreadEvenly, peakFactor, peakStart, peakDuration, bundlePercent);
+    }
+
+    public PlatformTraffic withBundles(int percent) {
+        return new PlatformTraffic(isEven, peakFactor, peakStart, peakDuration, percent);
     }
 
     /** Returns the multiple of the base rate at {@code micros} after the warm-up. */

@@ -58,7 +58,7 @@ public final class PlatformWorkload implements Workload {
         regionCommandCount = (long) ((warmupPeriods + measuredPeriods) * PERIOD_COMMANDS);
         carts = new PlatformCarts(
                 catalog,
-                traffic.isEven(),
+                traffic,
                 this.seed,
                 regionCount,
                 periodRate * traffic.peakFactor(),

@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * and the time of a restore.
  *
  * <p>Arguments: the number of events, the seconds of load at 600,000 commands/s, and any third to skip the restore.
- * {@code -Deven=true} spreads the commands evenly. See journal/catalog-executor.md.
+ * {@code -Deven=true} spreads the commands evenly, and {@code -Dbundles=25} gives that percentage of the carts many events.
+ * See journal/catalog-executor.md.
  */
 final class CatalogBenchmark {
     private static final long START_MILLIS = 1_800_000_000_000L;
@@ -80,7 +81,9 @@ final class CatalogBenchmark {
                 (measureHeap() - emptyBytes) / seatCount);
         benchmark.runLoad(new PlatformWorkload(
                 platform,
-                PlatformTraffic.STEADY.withEvenSpread(Boolean.getBoolean("even")),
+                PlatformTraffic.STEADY
+                        .withEvenSpread(Boolean.getBoolean("even"))
+                        .withBundles(Integer.getInteger("bundles", 0)),
                 1,
                 PlatformWorkload.REFERENCE_RATE,
                 Duration.ZERO,

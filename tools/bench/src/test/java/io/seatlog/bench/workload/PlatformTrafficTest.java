@@ -21,7 +21,7 @@ class PlatformTrafficTest {
 
     @Test
     void peakMultipliesTheRateAfterTheWarmup() {
-        var traffic = new PlatformTraffic(false, 6, Duration.ofSeconds(1), Duration.ofSeconds(2));
+        var traffic = new PlatformTraffic(false, 6, Duration.ofSeconds(1), Duration.ofSeconds(2), 0);
         long[] countBySecond = new long[5];
         for (Workload.Arrivals arrivals = createWorkload(traffic).openArrivals(0); arrivals.advanceCursor(); ) {
             countBySecond[(int) (arrivals.getOffsetMicros() / 1_000_000)]++;
@@ -47,6 +47,28 @@ class PlatformTrafficTest {
         long meanCount = Arrays.stream(countByRank).sum() / EVENT_COUNT;
         assertThat(meanCount).isGreaterThan(500);
         assertThat(Arrays.stream(countByRank)).allMatch(count -> Math.abs(count - meanCount) < meanCount / 5);
+    }
+
+    @Test
+    void aQuarterOfTheCommandsAreOnBundlesOfUpTo40Events() {
+        PlatformWorkload workload = new PlatformWorkload(
+                new PlatformCatalog(2_500, 1),
+                PlatformTraffic.STEADY.withBundles(25),
+                1,
+                RATE,
+                Duration.ZERO,
+                Duration.ofSeconds(4),
+                1);
+        Multiset<Integer> eventCounts = HashMultiset.create();
+        for (Workload.Arrivals arrivals = workload.openArrivals(0); arrivals.advanceCursor(); ) {
+            if (workload.createCommand(arrivals.getIndex(), 1) instanceof CartCommand command) {
+                eventCounts.add(command.events().size());
+            }
+        }
+
+        assertThat(eventCounts.elementSet()).hasSize(40).contains(1, 40);
+        int bundleCount = eventCounts.size() - eventCounts.count(1) - eventCounts.count(2);
+        assertThat(bundleCount).isCloseTo(eventCounts.size() / 4, withinPercentage(10));
     }
 
     @Test
