@@ -75,7 +75,7 @@ public final class CatalogKeys {
             return setKeys(hold.items().getFirst().event(), hold.cartId(), hold.owner());
         }
         if (command instanceof Release release && release.events().size() == 1) {
-            return setKeys(release.events().getFirst(), release.cartId(), release.owner());
+            return setKeys(IdList.copyOf(release.events()).getLong(0), release.cartId(), release.owner());
         }
         switch (command) {
             case CartCommand cartCommand -> addCartKeys(cartCommand);
@@ -111,9 +111,9 @@ public final class CatalogKeys {
         if (command instanceof Hold hold) {
             addEventKeys(hold.items());
         } else {
-            List<Long> events = command.events();
+            IdList events = IdList.copyOf(command.events());
             for (int index = 0; index < events.size(); index++) {
-                addKey(getEventKey(events.get(index)));
+                addKey(getEventKey(events.getLong(index)));
             }
         }
         if (command instanceof Exchange exchange) {

@@ -3,6 +3,7 @@ package io.seatlog.catalog;
 import static io.seatlog.catalog.CatalogLimits.MAX_CART_EVENTS;
 import static io.seatlog.catalog.CatalogLimits.MAX_CART_SEATS;
 import static io.seatlog.catalog.CatalogLimits.MAX_CHANNEL_LENGTH;
+import static io.seatlog.catalog.CatalogLimits.MAX_SECTIONS;
 
 import java.util.List;
 
@@ -47,21 +48,24 @@ final class Checks {
         checkId("owner", owner);
         checkOptionalId("version", version);
         checkSize("events", events, MAX_CART_EVENTS);
-        for (int index = 0; index < events.size(); index++) {
-            long event = events.get(index);
+        IdList ids = IdList.copyOf(events);
+        var filter = new RepetitionFilter();
+        for (int index = 0; index < ids.size(); index++) {
+            long event = ids.getLong(index);
             if (event <= 0) {
                 checkId("events[" + index + "]", event);
             }
-            if (index > 0 && events.indexOf(event) < index) {
+            if (filter.addValue(event) && ids.findIndex(event) < index) {
                 throw new IllegalArgumentException("events[" + index + "] is " + event + ", which is listed twice");
             }
         }
-        return List.copyOf(events);
+        return ids;
     }
 
     /** Checks the content of a cart, and returns an immutable {@code items}. */
-    static List<Item> checkCartItems(List<Item> items) {
-        checkSize("items", items, MAX_CART_SEATS);
+    static List<Item> checkCartItems(List<Item> source) {
+        checkSize("items", source, MAX_CART_SEATS);
+        List<Item> items = List.copyOf(source);
         int seatCount = 0;
         for (int index = 0; index < items.size(); index++) {
             seatCount += items.get(index).count();
@@ -75,16 +79,25 @@ final class Checks {
                     "items name " + Item.listEvents(items).size() + " events; expected at most " + MAX_CART_EVENTS);
         }
         checkDisjoint(items);
-        return List.copyOf(items);
+        return items;
     }
 
     static void checkDisjoint(List<Item> items) {
-        for (int index = 1; index < items.size(); index++) {
-            for (int earlierIndex = 0; earlierIndex < index; earlierIndex++) {
-                if (items.get(index).overlaps(items.get(earlierIndex))) {
-                    throw new IllegalArgumentException("items[%d].firstSeat is %d, which overlaps items[%d]"
-                            .formatted(index, items.get(index).firstSeat(), earlierIndex));
-                }
+        var sections = new RepetitionFilter();
+        for (int index = 0; index < items.size(); index++) {
+            Item item = items.get(index);
+            if (item.hasSeats() && sections.addValue(item.event() * MAX_SECTIONS + item.section())) {
+                checkDisjointFromEarlier(items, index);
+            }
+        }
+    }
+
+    private static void checkDisjointFromEarlier(List<Item> items, int index) {
+        Item item = items.get(index);
+        for (int earlierIndex = 0; earlierIndex < index; earlierIndex++) {
+            if (item.overlaps(items.get(earlierIndex))) {
+                throw new IllegalArgumentException("items[%d].firstSeat is %d, which overlaps items[%d]"
+                        .formatted(index, item.firstSeat(), earlierIndex));
             }
         }
     }

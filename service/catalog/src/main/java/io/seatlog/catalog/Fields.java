@@ -35,10 +35,7 @@ final class Fields {
     }
 
     static <T> List<T> readList(ByteReader input, Function<ByteReader, T> readElement) {
-        return readElements(input, input.readCount(), readElement);
-    }
-
-    private static <T> List<T> readElements(ByteReader input, int count, Function<ByteReader, T> readElement) {
+        int count = input.readCount();
         if (count == 0) {
             return List.of();
         }
@@ -49,16 +46,20 @@ final class Fields {
         return List.copyOf(elements);
     }
 
-    static void writeIds(ByteWriter output, List<Long> ids) {
+    static void writeIds(ByteWriter output, List<Long> source) {
+        IdList ids = IdList.copyOf(source);
         output.writeVarint(ids.size());
         for (int index = 0; index < ids.size(); index++) {
-            output.writeVarint(ids.get(index));
+            output.writeVarint(ids.getLong(index));
         }
     }
 
     static List<Long> readIds(ByteReader input) {
-        int count = input.readCount();
-        return count == 1 ? List.of(input.readVarint()) : readElements(input, count, ByteReader::readVarint);
+        long[] ids = new long[input.readCount()];
+        for (int index = 0; index < ids.length; index++) {
+            ids[index] = input.readVarint();
+        }
+        return IdList.wrap(ids);
     }
 
     static void writeItems(ByteWriter output, List<Item> items) {
@@ -78,7 +79,14 @@ final class Fields {
 
     static List<Item> readItems(ByteReader input) {
         int count = input.readCount();
-        return count == 1 ? List.of(readItem(input)) : readElements(input, count, Fields::readItem);
+        if (count == 1) {
+            return List.of(readItem(input));
+        }
+        var items = new Item[count];
+        for (int index = 0; index < count; index++) {
+            items[index] = readItem(input);
+        }
+        return List.of(items);
     }
 
     private static Item readItem(ByteReader input) {

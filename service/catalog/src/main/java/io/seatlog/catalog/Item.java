@@ -3,6 +3,7 @@ package io.seatlog.catalog;
 import static io.seatlog.catalog.CatalogLimits.MAX_SECTIONS;
 import static io.seatlog.catalog.CatalogLimits.MAX_SECTION_CAPACITY;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -36,9 +37,16 @@ public record Item(long event, int section, int firstSeat, int count) {
 
     /** Returns the distinct events of {@code items}, in the order of their first occurrence. */
     public static List<Long> listEvents(List<Item> items) {
-        return items.size() == 1
-                ? List.of(items.getFirst().event)
-                : items.stream().map(Item::event).distinct().toList();
+        long[] events = new long[items.size()];
+        int count = 0;
+        var filter = new RepetitionFilter();
+        for (int index = 0; index < events.length; index++) {
+            long event = items.get(index).event;
+            if (!filter.addValue(event) || IdList.findIndex(events, count, event) < 0) {
+                events[count++] = event;
+            }
+        }
+        return IdList.wrap(count == events.length ? events : Arrays.copyOf(events, count));
     }
 
     public boolean hasSeats() {
