@@ -23,25 +23,28 @@ import io.seatlog.catalog.CatalogResult.ImportResult;
 import io.seatlog.catalog.CatalogResult.RetirementResult;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.EventState;
+import io.seatlog.catalog.IdList;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.SoldCart;
 import io.seatlog.command.Epoch;
 import io.seatlog.model.ModelCart.Line;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /** Computes the result that each catalog command must have, with one object per event and cart. Not thread-safe. */
 public final class CatalogModel {
+    private static final IdList NO_EVENTS = IdList.wrap();
+
     private final ModelEvents events;
     private final ModelLimits limits = new ModelLimits();
     private final ModelAllocator allocator;
 
     /** The latest cart of each ID. */
-    private final Long2ObjectHashMap<ModelCart> cartsById = new Long2ObjectHashMap<>();
+    private final PagedMap<ModelCart> cartsById = new PagedMap<>();
 
     /** In the order of their release. */
     private final Deque<ModelCart> releasedCarts = new ArrayDeque<>();
@@ -50,6 +53,8 @@ public final class CatalogModel {
 
     // Of the current command.
     private final List<ModelEvent> namedEvents = new ArrayList<>();
+    private long commandNumber;
+    private long missingEventId;
     private long nowMs;
 
     public CatalogModel(long capacitySeats) {
@@ -93,13 +98,13 @@ public final class CatalogModel {
 
     /** Adds one of those carts before the first command on it or its owner, unless the model has it. */
     public void adoptSoldCart(SoldCart soldCart) {
-        if (!cartsById.containsKey(soldCart.cartId())) {
+        if (cartsById.get(soldCart.cartId()) == null) {
             var cart = new ModelCart(soldCart.cartId(), soldCart.owner(), 0, 0);
             cart.state = CartState.SOLD;
-            cart.lines = soldCart.items().stream()
+            cart.setLines(soldCart.items().stream()
                     .map(item -> new Line(events.getEvent(item.event()), item, ""))
-                    .toList();
-            cart.lines.forEach(line -> limits.addBought(cart.owner, line, 1));
+                    .toArray(Line[]::new));
+            cart.streamLines().forEach(line -> limits.addBought(cart.owner, line, 1));
             addCart(cart);
         }
     }
@@ -107,9 +112,11 @@ public final class CatalogModel {
     /** Expires all holds of an event, and returns its version and the sold seats of each section. No command may follow. */
     public List<Long> finishEvent(long eventId) {
         ModelEvent event = events.getEvent(eventId);
+        events.holds.queueDueCarts(Long.MAX_VALUE);
         event.advanceTime(Long.MAX_VALUE);
         List<Long> values = new ArrayList<>(List.of(event.version));
-        event.sections.forEach(section -> values.add((long) section.layout.capacity() - section.countFreeSeats()));
+        Arrays.stream(event.sections)
+                .forEach(section -> values.add((long) section.capacity - section.countFreeSeats()));
         return values;
     }
 
@@ -126,8 +133,8 @@ public final class CatalogModel {
     }
 
     private void dropCart(ModelCart cart) {
-        if (cart.earlierCart == null) {
-            cartsById.remove(cart.id, cart);
+        if (cart.earlierCart == null && cartsById.get(cart.id) == cart) {
+            cartsById.put(cart.id, null);
         }
     }
 
@@ -135,23 +142,49 @@ public final class CatalogModel {
         cart.earlierCart = cartsById.put(cart.id, cart);
     }
 
-    private void nameEvents(List<Long> eventIds, long timestampMs) {
+    /** Starts a command on these events, and advances them to its time. */
+    private void nameEvents(IdList eventIds, List<Item> items, long timestampMs) {
         namedEvents.clear();
+        commandNumber++;
+        missingEventId = 0;
         nowMs = timestampMs;
-        for (long eventId : eventIds) {
-            ModelEvent event = events.eventsById.get(eventId);
-            if (event != null) {
-                namedEvents.add(event);
-                nowMs = Math.max(nowMs, event.timeMs);
-            }
+        for (int index = 0; index < eventIds.size(); index++) {
+            nameEvent(eventIds.getLong(index));
         }
-        namedEvents.forEach(event -> event.advanceTime(nowMs));
+        for (int index = 0; index < items.size(); index++) {
+            nameEvent(items.get(index).event());
+        }
+        events.holds.queueDueCarts(nowMs);
+        for (ModelEvent event : namedEvents) {
+            event.advanceTime(nowMs);
+        }
+    }
+
+    private void nameEvent(long eventId) {
+        ModelEvent event = events.eventsById.get(eventId);
+        if (event != null) {
+            namedEvents.add(event);
+            event.commandNumber = commandNumber;
+            nowMs = Math.max(nowMs, event.timeMs);
+        } else if (missingEventId == 0) {
+            missingEventId = eventId;
+        }
+    }
+
+    private void checkNamedEventsExist() {
+        if (missingEventId != 0) {
+            throw new Rejection(CatalogStatus.EVENT_NOT_FOUND, missingEventId);
+        }
     }
 
     private List<ModelCart> findCarts(long cartId) {
         ModelCart latestCart = cartsById.get(cartId);
         if (latestCart == null) {
             return List.of();
+        }
+        if (latestCart.earlierCart == null
+                && nowMs < latestCart.getVisibleUntilMs(events.isFirstVersion, epochStartMs)) {
+            return List.of(latestCart);
         }
         List<ModelCart> sharingCarts = new ArrayList<>(1);
         List<ModelCart> recentCarts = new ArrayList<>(0);
@@ -163,12 +196,12 @@ public final class CatalogModel {
                 recentCarts.add(cart);
             }
         }
-        return sharingCarts.isEmpty() ? recentCarts : sharingCarts;
+        return List.copyOf(sharingCarts.isEmpty() ? recentCarts : sharingCarts);
     }
 
     private boolean sharesEvent(ModelCart cart) {
-        for (ModelEvent event : namedEvents) {
-            if (!event.isArchived() && cart.isInEvent(event)) {
+        for (Line line : cart.getLines()) {
+            if (!line.event.isArchived() && line.event.commandNumber == commandNumber) {
                 return true;
             }
         }
@@ -176,15 +209,13 @@ public final class CatalogModel {
     }
 
     private CartResult executeCartCommand(CartCommand command, long timestampMs, long startMs) {
-        List<Long> eventIds = command.events();
-        if (command instanceof Exchange exchange) {
-            eventIds = new ArrayList<>(eventIds);
-            eventIds.addAll(Item.listEvents(exchange.items()));
+        long minTimeMs = Math.max(timestampMs, limits.getOwnerTimeMs(command.owner()));
+        switch (command) {
+            case Hold hold -> nameEvents(NO_EVENTS, hold.items(), minTimeMs);
+            case Exchange exchange -> nameEvents(IdList.copyOf(exchange.events()), exchange.items(), minTimeMs);
+            default -> nameEvents(IdList.copyOf(command.events()), List.of(), minTimeMs);
         }
-        nameEvents(eventIds, Math.max(timestampMs, limits.getOwnerTimeMs(command.owner())));
-        if (namedEvents.size() < eventIds.size()) {
-            eventIds.forEach(events::getEvent);
-        }
+        checkNamedEventsExist();
         if (command instanceof Hold hold) {
             return holdCart(hold, startMs);
         }
@@ -193,11 +224,10 @@ public final class CatalogModel {
         if (command instanceof ReadCart) {
             return readCart(cart);
         }
-        List<Item> oldItems = cart.listActiveItems();
-        List<Item> items = changeCart(command, cart, startMs);
         boolean frees = command instanceof Release || command instanceof Refund || command instanceof Exchange;
-        return new CartResult(
-                nowMs, cart.state, ++cart.version, cart.deadlineMs, items, frees ? oldItems : List.of(), List.of());
+        List<Item> freedItems = frees ? cart.listActiveItems() : List.of();
+        List<Item> items = changeCart(command, cart, startMs);
+        return new CartResult(nowMs, cart.state, ++cart.version, cart.deadlineMs, items, freedItems, List.of());
     }
 
     private CartResult holdCart(Hold hold, long startMs) {
@@ -212,7 +242,7 @@ public final class CatalogModel {
         }
         long keepUntilMs = hold.notAfterMs() == 0 ? nowMs + 60_000 : hold.notAfterMs() + 1;
         var cart = new ModelCart(hold.cartId(), hold.owner(), nowMs, keepUntilMs);
-        cart.lines = allocator.replaceLines(cart, hold.items(), hold.channel(), nowMs, false);
+        cart.setLines(allocator.replaceLines(cart, hold.items(), hold.channel(), nowMs, false));
         cart.deadlineMs = Math.max(nowMs, startMs) + hold.ttlMs();
         addCart(cart);
         startHold(cart);
@@ -220,29 +250,28 @@ public final class CatalogModel {
     }
 
     private void startHold(ModelCart cart) {
-        cart.listFirstLines().forEach(line -> line.event.holds.addHold(cart, line, null));
+        events.holds.addHold(cart);
         limits.addHold(cart);
     }
 
     private void endHold(ModelCart cart) {
-        cart.lines.forEach(line -> line.event.holds.removeHold(line));
+        events.holds.removeHold(cart);
         limits.removeHold(cart);
     }
 
     private void sellCart(ModelCart cart) {
         cart.state = CartState.SOLD;
         cart.deadlineMs = 0;
-        cart.listEvents().forEach(event -> event.soldCartCount++);
-        cart.lines.forEach(line -> limits.addBought(cart.owner, line, 1));
+        for (Line line : cart.getLines()) {
+            line.event.soldCartCount += line.isFirstOfEvent ? 1 : 0;
+            limits.addBought(cart.owner, line, 1);
+        }
     }
 
     private ImportResult importCarts(ImportCarts command, long timestampMs) {
         nameEvents(
-                command.carts().stream()
-                        .flatMap(cart -> cart.items().stream())
-                        .map(Item::event)
-                        .distinct()
-                        .toList(),
+                NO_EVENTS,
+                command.carts().stream().flatMap(cart -> cart.items().stream()).toList(),
                 command.carts().stream()
                         .mapToLong(cart -> limits.getOwnerTimeMs(cart.owner()))
                         .reduce(timestampMs, Math::max));
@@ -259,11 +288,11 @@ public final class CatalogModel {
     }
 
     private boolean hasItems(ModelCart cart, List<Item> items) {
-        List<Item> storedItems = cart.lines.stream()
+        List<Item> storedItems = cart.streamLines()
                 .filter(line -> !line.event.isArchived())
-                .map(line -> line.item)
+                .map(Line::createItem)
                 .toList();
-        return storedItems.size() == cart.lines.size()
+        return storedItems.size() == cart.getLines().length
                 && storedItems.size() == items.size()
                 && (events.isFirstVersion
                         ? storedItems.equals(items)
@@ -273,9 +302,8 @@ public final class CatalogModel {
     }
 
     private void importCart(SoldCart soldCart, boolean isTransferred) {
-        List<Long> eventIds = Item.listEvents(soldCart.items());
-        nameEvents(eventIds, nowMs);
-        eventIds.forEach(events::getEvent);
+        nameEvents(NO_EVENTS, soldCart.items(), nowMs);
+        checkNamedEventsExist();
         List<ModelCart> found = findCarts(soldCart.cartId());
         if (!found.isEmpty()) {
             boolean isSame = found.size() == 1
@@ -285,9 +313,10 @@ public final class CatalogModel {
             throw new Rejection(isSame ? CatalogStatus.ALREADY_PURCHASED : CatalogStatus.CART_EXISTS);
         }
         var cart = new ModelCart(soldCart.cartId(), soldCart.owner(), nowMs, nowMs);
-        cart.lines = isTransferred
-                ? allocator.takeUnchargedLines(cart, soldCart.items(), nowMs)
-                : allocator.replaceLines(cart, soldCart.items(), "", nowMs, true);
+        cart.setLines(
+                isTransferred
+                        ? allocator.takeUnchargedLines(cart, soldCart.items(), nowMs)
+                        : allocator.replaceLines(cart, soldCart.items(), "", nowMs, true));
         addCart(cart);
         sellCart(cart);
     }
@@ -336,8 +365,8 @@ public final class CatalogModel {
     }
 
     private void checkEvents(CartCommand command, ModelCart cart) {
-        for (Line line : cart.lines) {
-            if (!namedEvents.contains(line.event)) {
+        for (Line line : cart.getLines()) {
+            if (line.event.commandNumber != commandNumber) {
                 throw new Rejection(CatalogStatus.EVENTS_MISMATCH, line.event.id);
             }
         }
@@ -346,19 +375,20 @@ public final class CatalogModel {
             return;
         }
         boolean needsSale = !(command instanceof ReadCart || command instanceof Release || command instanceof Refund);
-        for (Line line : cart.lines) {
+        for (int index = 0; needsSale && index < cart.getLines().length; index++) {
+            Line line = cart.getLines()[index];
             boolean isCancelled = line.isActive()
                     && line.event.state == EventState.CANCELLED
                     && (events.isFirstVersion || !(command instanceof Exchange));
-            if (needsSale && (isCancelled || (line.event.isArchived() && !cart.wasSold()))) {
+            if (isCancelled || (line.event.isArchived() && !cart.wasSold())) {
                 throw new Rejection(CatalogStatus.NOT_ON_SALE, line.event, nowMs);
             }
         }
-        if (cart.listActiveItems().isEmpty()) {
-            Line scanned = cart.lines.stream()
+        if (!cart.hasActiveLine()) {
+            Line scanned = cart.streamLines()
                     .filter(line -> !line.event.isArchived())
                     .findFirst()
-                    .orElseThrow(() -> new Rejection(CatalogStatus.EVENT_ARCHIVED, cart.lines.getFirst().event, nowMs));
+                    .orElseThrow(() -> new Rejection(CatalogStatus.EVENT_ARCHIVED, cart.getLines()[0].event, nowMs));
             if (!(command instanceof ReadCart)) {
                 throw new Rejection(CatalogStatus.ALREADY_SCANNED, scanned.event.id);
             }
@@ -372,7 +402,7 @@ public final class CatalogModel {
         if (!cart.isInEvent(event)) {
             throw new Rejection(CatalogStatus.EVENTS_MISMATCH, event.id);
         }
-        if (cart.lines.stream().anyMatch(line -> line.event == event && line.isScanned)) {
+        if (cart.streamLines().anyMatch(line -> line.event == event && line.isScanned)) {
             throw new Rejection(CatalogStatus.ALREADY_SCANNED, event.id);
         }
         if (event.state == EventState.CANCELLED) {
@@ -381,20 +411,24 @@ public final class CatalogModel {
     }
 
     private CartResult readCart(ModelCart cart) {
-        List<Line> lines =
-                cart.lines.stream().filter(line -> !line.event.isArchived()).toList();
+        List<Item> items = new ArrayList<>(cart.getLines().length);
+        List<Long> scannedEvents = new ArrayList<>(0);
+        for (Line line : cart.getLines()) {
+            if (!line.event.isArchived()) {
+                items.add(line.createItem());
+                if (line.isScanned && !scannedEvents.contains(line.event.id)) {
+                    scannedEvents.add(line.event.id);
+                }
+            }
+        }
         return new CartResult(
                 nowMs,
                 cart.getState(nowMs),
                 cart.version,
                 cart.deadlineMs,
-                lines.stream().map(line -> line.item).toList(),
+                List.copyOf(items),
                 List.of(),
-                lines.stream()
-                        .filter(line -> line.isScanned)
-                        .map(line -> line.event.id)
-                        .distinct()
-                        .toList());
+                List.copyOf(scannedEvents));
     }
 
     /** Returns the {@code items} of the result. */
@@ -411,17 +445,17 @@ public final class CatalogModel {
             }
             case Transfer transfer -> {
                 cart.owner = transfer.newOwner();
-                cart.lines.forEach(line -> line.isCharged = false);
+                cart.streamLines().forEach(line -> line.isCharged = false);
                 if (!events.isFirstVersion) {
                     return readCart(cart).items();
                 }
             }
             case Scan scan -> {
-                List<Line> lines = cart.lines.stream()
+                List<Line> lines = cart.streamLines()
                         .filter(line -> line.event.id == scan.event())
                         .toList();
                 lines.forEach(line -> line.isScanned = true);
-                return lines.stream().map(line -> line.item).toList();
+                return lines.stream().map(Line::createItem).toList();
             }
             case Exchange exchange -> exchangeItems(exchange, cart);
             default -> {
@@ -433,15 +467,9 @@ public final class CatalogModel {
     }
 
     private void freeCart(ModelCart cart) {
-        for (Line line : cart.lines) {
-            if (line.isActive()) {
-                line.setFree(true);
-                if (cart.wasSold()) {
-                    limits.addBought(cart.owner, line, -1);
-                }
-            }
-        }
+        cart.setActiveLinesFree(true);
         if (cart.wasSold()) {
+            cart.streamLines().filter(Line::isActive).forEach(line -> limits.addBought(cart.owner, line, -1));
             cart.state = CartState.REFUNDED;
             return;
         }
@@ -453,14 +481,16 @@ public final class CatalogModel {
 
     private void exchangeItems(Exchange exchange, ModelCart cart) {
         List<Line> lines = new ArrayList<>(
-                cart.lines.stream().filter(line -> !line.isActive()).toList());
+                cart.streamLines().filter(line -> !line.isActive()).toList());
         for (int index = 0; index < exchange.items().size(); index++) {
             Item item = exchange.items().get(index);
-            if (lines.stream().anyMatch(line -> line.event.id == item.event() && !line.event.isArchived())) {
-                throw new Rejection(CatalogStatus.ALREADY_SCANNED, item, index);
+            for (Line line : lines) {
+                if (line.event.id == item.event() && !line.event.isArchived()) {
+                    throw new Rejection(CatalogStatus.ALREADY_SCANNED, item, index);
+                }
             }
         }
-        List<Item> keptItems = lines.stream().map(line -> line.item).toList();
+        List<Item> keptItems = lines.stream().map(Line::createItem).toList();
         if (countSeats(keptItems) + countSeats(exchange.items()) > CatalogLimits.MAX_CART_SEATS
                 || Item.listEvents(keptItems).size()
                                 + Item.listEvents(exchange.items()).size()
@@ -472,23 +502,18 @@ public final class CatalogModel {
                 && countSeats(exchange.items()) < countSeats(cart.listActiveItems())) {
             throw new Rejection(CatalogStatus.REFUND_DENIED);
         }
-        List<Line> newLines = allocator.replaceLines(cart, exchange.items(), exchange.channel(), nowMs, false);
+        List<Line> newLines = List.of(allocator.replaceLines(cart, exchange.items(), exchange.channel(), nowMs, false));
         lines.addAll(newLines);
         if (cart.wasSold()) {
-            cart.lines.stream().filter(Line::isActive).forEach(line -> limits.addBought(cart.owner, line, -1));
+            cart.streamLines().filter(Line::isActive).forEach(line -> limits.addBought(cart.owner, line, -1));
             newLines.forEach(line -> limits.addBought(cart.owner, line, 1));
             cart.listEvents().forEach(event -> event.soldCartCount--);
-            cart.lines = lines;
+            cart.setLines(lines.toArray(Line[]::new));
             cart.listEvents().forEach(event -> event.soldCartCount++);
         } else {
-            List<Line> oldLines = cart.lines;
-            limits.removeHold(cart);
-            cart.lines = lines;
-            for (Line line : cart.listFirstLines()) {
-                line.event.holds.addHold(cart, line, ModelCart.findFirstLine(oldLines, line.event));
-            }
-            oldLines.forEach(line -> line.event.holds.removeHold(line));
-            limits.addHold(cart);
+            endHold(cart);
+            cart.setLines(lines.toArray(Line[]::new));
+            startHold(cart);
         }
     }
 

@@ -6,18 +6,22 @@ import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import io.seatlog.model.ModelCart.Line;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Allocates the items of a hold, an exchange or an import in the model. */
 final class ModelAllocator {
+    private static final int NO_ITEM = Integer.MAX_VALUE;
+
     private final ModelEvents events;
     private final ModelLimits limits;
+
+    // Of the current allocation. The groups are in the order of their first line or item.
+    private final List<ModelGroup> groups = new ArrayList<>();
+    private long allocationNumber;
 
     ModelAllocator(ModelEvents events, ModelLimits limits) {
         this.events = events;
@@ -25,57 +29,59 @@ final class ModelAllocator {
     }
 
     /** Frees the cart's active lines, and returns the new ones; or changes nothing. The cart keeps its lines. */
-    List<Line> replaceLines(ModelCart cart, List<Item> items, String channel, long nowMs, boolean isImport) {
+    Line[] replaceLines(ModelCart cart, List<Item> items, String channel, long nowMs, boolean isImport) {
+        if (events.isFirstVersion || cart.getLines().length == 0) {
+            return replaceLines(cart, items, new Line[items.size()], channel, nowMs, isImport);
+        }
         try {
-            return replaceLines(cart, items, Map.of(), channel, nowMs, isImport);
-        } catch (Rejection rejection) {
-            if (events.isFirstVersion || cart.lines.isEmpty()) {
-                throw rejection;
-            }
+            return replaceLines(cart, items, new Line[items.size()], channel, nowMs, isImport);
+        } catch (Rejection _) {
             return replaceLines(cart, items, findKeptLines(cart, items), channel, nowMs, isImport);
         }
     }
 
     /** Allocates an imported cart that was transferred to its owner. */
-    List<Line> takeUnchargedLines(ModelCart cart, List<Item> items, long nowMs) {
-        for (int index = 0; index < items.size(); index++) {
-            checkItem(cart, items.get(index), index, nowMs, true);
+    Line[] takeUnchargedLines(ModelCart cart, List<Item> items, long nowMs) {
+        var lines = new Line[items.size()];
+        for (int index = 0; index < lines.length; index++) {
+            lines[index] = new Line(checkItem(cart, items.get(index), index, nowMs, true), items.get(index), "");
+            lines[index].isCharged = false;
         }
-        List<Line> lines = takeSeats(items, Map.of(), "");
-        lines.forEach(line -> line.isCharged = false);
+        takeSeats(lines);
         return lines;
     }
 
-    /** Returns the items that are part of the cart already, by index. */
-    private static Map<Integer, Line> findKeptLines(ModelCart cart, List<Item> items) {
+    /** Returns a line for each item that is part of the cart already, and null for the others. */
+    private static Line[] findKeptLines(ModelCart cart, List<Item> items) {
         record Source(ModelEvent event, Item item, String channel, boolean isCharged) {}
         Map<Source, Integer> remainingCounts = new LinkedHashMap<>();
-        for (Line line : cart.lines) {
+        for (Line line : cart.getLines()) {
             if (line.isActive() && line.event.state != EventState.CANCELLED) {
-                Item item = line.item.hasSeats()
-                        ? line.item
-                        : Item.ofCount(line.event.id, line.item.section(), CatalogLimits.MAX_CART_SEATS);
+                Item item = line.firstSeat != Item.NO_SEAT
+                        ? line.createItem()
+                        : Item.ofCount(line.event.id, line.section, CatalogLimits.MAX_CART_SEATS);
                 remainingCounts.merge(
-                        new Source(line.event, item, line.channel, line.isCharged && line.event.group != 0),
-                        line.item.count(),
+                        new Source(line.event, item, line.channel, line.isCharged && line.event.group != null),
+                        line.count,
                         Integer::sum);
             }
         }
-        Map<Integer, Line> keptLines = new HashMap<>();
+        var keptLines = new Line[items.size()];
         for (int maxSurplus : new int[] {0, Integer.MAX_VALUE}) {
             for (int index = 0; index < items.size(); index++) {
                 Item item = items.get(index);
                 for (var remaining : remainingCounts.entrySet()) {
                     Source source = remaining.getKey();
                     int surplus = remaining.getValue() - item.count();
-                    if (!keptLines.containsKey(index)
+                    if (keptLines[index] == null
                             && source.item.contains(item)
                             && surplus >= 0
                             && surplus <= maxSurplus) {
                         remaining.setValue(surplus);
                         var keptLine = new Line(source.event, item, source.channel);
                         keptLine.isCharged = source.isCharged;
-                        keptLines.put(index, keptLine);
+                        keptLine.isAllocated = true;
+                        keptLines[index] = keptLine;
                     }
                 }
             }
@@ -83,41 +89,61 @@ final class ModelAllocator {
         return keptLines;
     }
 
-    private List<Line> replaceLines(
-            ModelCart cart,
-            List<Item> items,
-            Map<Integer, Line> keptLines,
-            String channel,
-            long nowMs,
-            boolean isImport) {
-        List<Line> oldLines = cart.lines.isEmpty()
-                ? List.of()
-                : cart.lines.stream().filter(Line::isActive).toList();
-        Map<Long, Integer> demands = new LinkedHashMap<>(2);
-        for (Line line : oldLines) {
-            if (line.isCharged && line.event.group != 0) {
-                demands.merge(line.event.group, -line.item.count(), Integer::sum);
+    /** Completes and returns {@code lines}, which has the kept ones. */
+    private Line[] replaceLines(
+            ModelCart cart, List<Item> items, Line[] lines, String channel, long nowMs, boolean isImport) {
+        allocationNumber++;
+        groups.clear();
+        for (Line line : cart.getLines()) {
+            if (line.isActive() && line.isCharged) {
+                addDemand(line.event.group, -line.count, NO_ITEM);
             }
         }
-        for (int index = 0; index < items.size(); index++) {
-            Line keptLine = keptLines.get(index);
-            ModelEvent event =
-                    keptLine != null ? keptLine.event : checkItem(cart, items.get(index), index, nowMs, isImport);
-            if (event.group != 0 && (keptLine == null || keptLine.isCharged)) {
-                demands.merge(event.group, items.get(index).count(), Integer::sum);
+        for (int index = 0; index < lines.length; index++) {
+            Item item = items.get(index);
+            if (lines[index] == null) {
+                lines[index] = new Line(checkItem(cart, item, index, nowMs, isImport), item, channel);
+                addDemand(lines[index].event.group, item.count(), index);
+            } else if (lines[index].isCharged) {
+                addDemand(lines[index].event.group, item.count(), NO_ITEM);
             }
         }
-        Map<Long, Integer> allowedCounts =
-                demands.isEmpty() ? Map.of() : checkLimits(cart.owner, items, keptLines.keySet(), demands, nowMs);
-        oldLines.forEach(line -> line.setFree(true));
+        boolean hasOwnerSeats = !groups.isEmpty() && limits.hasSeats(cart.owner);
+        for (ModelGroup group : groups) {
+            long seatCount = group.demand + (hasOwnerSeats ? limits.countSeats(cart.owner, group, nowMs) : 0);
+            if (group.firstItemIndex != NO_ITEM && seatCount > group.ticketLimit) {
+                throw new Rejection(
+                        CatalogStatus.LIMIT_EXCEEDED, items.get(group.firstItemIndex), group.firstItemIndex);
+            }
+        }
+        cart.setActiveLinesFree(true);
         try {
-            List<Line> lines = takeSeats(items, keptLines, channel);
-            allowedCounts.forEach((group, count) -> limits.creditHolds(cart.owner, group, count));
-            return lines;
+            takeSeats(lines);
         } catch (Rejection rejection) {
-            oldLines.forEach(line -> line.setFree(false));
+            cart.setActiveLinesFree(false);
             throw rejection;
         }
+        for (ModelGroup group : groups) {
+            if (hasOwnerSeats && group.firstItemIndex != NO_ITEM) {
+                limits.creditHolds(cart.owner, group, group.ticketLimit - group.demand);
+            }
+        }
+        return lines;
+    }
+
+    /** Only a group with a new item, which has an {@code itemIndex}, must keep its limit. */
+    private void addDemand(@Nullable ModelGroup group, int count, int itemIndex) {
+        if (group == null) {
+            return;
+        }
+        if (group.allocationNumber != allocationNumber) {
+            group.allocationNumber = allocationNumber;
+            group.demand = 0;
+            group.firstItemIndex = NO_ITEM;
+            groups.add(group);
+        }
+        group.demand += count;
+        group.firstItemIndex = Math.min(group.firstItemIndex, itemIndex);
     }
 
     private ModelEvent checkItem(ModelCart cart, Item item, int index, long nowMs, boolean isImport) {
@@ -130,56 +156,48 @@ final class ModelAllocator {
         if (status != CatalogStatus.OK) {
             throw new Rejection(status, item, index);
         }
-        if (!cart.isInEvent(event) && event.soldCartCount + event.holds.getCount() >= event.maxCarts) {
+        if (event.soldCartCount + event.heldCartCount >= event.maxCarts && !cart.isInEvent(event)) {
             throw new Rejection(CatalogStatus.TOO_MANY_CARTS, item, index);
         }
         return event;
     }
 
-    /** Returns how many seats the owner may have before the command, per group of the new items. */
-    private Map<Long, Integer> checkLimits(
-            long owner, List<Item> items, Set<Integer> keptIndexes, Map<Long, Integer> demands, long nowMs) {
-        Map<Long, Integer> allowedCounts = new LinkedHashMap<>(2);
-        demands.forEach((group, demand) -> {
-            for (int index = 0; index < items.size(); index++) {
-                ModelEvent event = events.getEvent(items.get(index).event());
-                if (event.group == group && !keptIndexes.contains(index)) {
-                    if (limits.countSeats(owner, group, nowMs) + demand > event.ticketLimit) {
-                        throw new Rejection(CatalogStatus.LIMIT_EXCEEDED, items.get(index), index);
-                    }
-                    allowedCounts.put(group, event.ticketLimit - demand);
-                }
-            }
-        });
-        return allowedCounts;
-    }
-
-    private List<Line> takeSeats(List<Item> items, Map<Integer, Line> keptLines, String channel) {
-        Line[] lines = new Line[items.size()];
-        keptLines.forEach((index, line) -> {
-            lines[index] = line;
-            line.setFree(false);
-        });
-        for (boolean isNamed : new boolean[] {true, false}) {
-            for (int index = 0; index < items.size(); index++) {
-                Item item = items.get(index);
-                if (item.hasSeats() != isNamed || lines[index] != null) {
-                    continue;
-                }
-                ModelEvent event = events.getEvent(item.event());
-                ModelSection section = event.sections.get(item.section());
-                if (!isNamed && !section.isGeneral()) {
-                    item = new Item(
-                            event.id, item.section(), section.findBestSeat(item.count(), channel), item.count());
-                }
-                if (!(section.isGeneral() || item.hasSeats()) || !section.isFree(item, channel)) {
-                    Arrays.stream(lines).filter(Objects::nonNull).forEach(line -> line.setFree(true));
-                    throw new Rejection(CatalogStatus.SEAT_UNAVAILABLE, item, index);
-                }
-                lines[index] = new Line(event, item, channel);
-                lines[index].setFree(false);
+    /** Takes the kept lines, then those that name their seats, then the others; or changes nothing. */
+    private static void takeSeats(Line[] lines) {
+        for (Line line : lines) {
+            if (line.isAllocated) {
+                line.setFree(false);
             }
         }
-        return List.of(lines);
+        for (int index = 0; index < lines.length; index++) {
+            if (!lines[index].isAllocated && lines[index].firstSeat != Item.NO_SEAT) {
+                takeLine(lines, index);
+            }
+        }
+        for (int index = 0; index < lines.length; index++) {
+            if (!lines[index].isAllocated) {
+                takeLine(lines, index);
+            }
+        }
+    }
+
+    private static void takeLine(Line[] lines, int index) {
+        Line line = lines[index];
+        ModelSection section = line.event.sections[line.section];
+        if (line.firstSeat == Item.NO_SEAT && !section.isGeneral) {
+            line.firstSeat = section.findBestSeat(line.count, line.channel);
+            line.isAllocated = line.firstSeat >= 0;
+        } else {
+            line.isAllocated = section.isFree(line.firstSeat, line.count, line.channel);
+        }
+        if (!line.isAllocated) {
+            for (Line other : lines) {
+                if (other.isAllocated) {
+                    other.setFree(true);
+                }
+            }
+            throw new Rejection(CatalogStatus.SEAT_UNAVAILABLE, line.createItem(), index);
+        }
+        section.setFree(line.firstSeat, line.count, line.channel, false);
     }
 }

@@ -2,35 +2,37 @@ package io.seatlog.model;
 
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.Item;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cart of the model. */
 final class ModelCart {
+    /** An item of a cart. It copies the item's fields, which halves the objects that a collection has to move. */
     static final class Line {
         final ModelEvent event;
-        final Item item;
+        final int section;
+        int firstSeat;
+        final int count;
         final String channel;
         boolean isCharged = true;
         boolean isScanned;
+        boolean isFirstOfEvent;
 
-        // For ModelHolds.
-        @Nullable
-        ModelCart heldCart;
-
-        @Nullable
-        Line previous;
-
-        @Nullable
-        Line next;
-
-        long deadlineMs;
+        /** During its allocation, whether it has its seats. */
+        boolean isAllocated;
 
         Line(ModelEvent event, Item item, String channel) {
             this.event = event;
-            this.item = item;
+            section = item.section();
+            firstSeat = item.firstSeat();
+            count = item.count();
             this.channel = channel;
+        }
+
+        Item createItem() {
+            return new Item(event.id, section, firstSeat, count);
         }
 
         boolean isActive() {
@@ -38,14 +40,16 @@ final class ModelCart {
         }
 
         void setFree(boolean isFree) {
-            event.sections.get(item.section()).setFree(item, channel, isFree);
+            event.sections[section].setFree(firstSeat, count, channel, isFree);
         }
     }
+
+    private static final Line[] NO_LINES = {};
 
     final long id;
     final long createdAtMs;
     final long keepUntilMs;
-    List<Line> lines = List.of();
+    private Line[] lines = NO_LINES;
     long owner;
     long version = 1;
     CartState state = CartState.HELD;
@@ -55,6 +59,14 @@ final class ModelCart {
     @Nullable
     ModelCart earlierCart;
 
+    /** For {@link ModelLimits}. */
+    @Nullable
+    ModelCart nextOfOwner;
+
+    // For ModelHolds.
+    ModelHolds.@Nullable Bucket bucket;
+    int bucketIndex;
+
     ModelCart(long id, long owner, long createdAtMs, long keepUntilMs) {
         this.id = id;
         this.owner = owner;
@@ -62,53 +74,70 @@ final class ModelCart {
         this.keepUntilMs = keepUntilMs;
     }
 
+    Line[] getLines() {
+        return lines;
+    }
+
+    Stream<Line> streamLines() {
+        return Arrays.stream(lines);
+    }
+
+    void setLines(Line... newLines) {
+        lines = newLines;
+        for (int index = lines.length - 1; index >= 0; index--) {
+            lines[index].event.firstLineIndex = index;
+        }
+        for (int index = 0; index < lines.length; index++) {
+            lines[index].isFirstOfEvent = lines[index].event.firstLineIndex == index;
+        }
+    }
+
+    void setActiveLinesFree(boolean isFree) {
+        for (Line line : lines) {
+            if (line.isActive()) {
+                line.setFree(isFree);
+            }
+        }
+    }
+
+    boolean hasActiveLine() {
+        for (Line line : lines) {
+            if (line.isActive()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean wasSold() {
         return state == CartState.SOLD || state == CartState.REFUNDED;
     }
 
     boolean isInEvent(ModelEvent event) {
-        return findFirstLine(event) != null;
-    }
-
-    /** Returns the first line of each event. */
-    List<Line> listFirstLines() {
-        return lines.size() == 1
-                ? lines
-                : lines.stream()
-                        .filter(line -> line == findFirstLine(line.event))
-                        .toList();
-    }
-
-    private @Nullable Line findFirstLine(ModelEvent event) {
-        return findFirstLine(lines, event);
-    }
-
-    static @Nullable Line findFirstLine(List<Line> lines, ModelEvent event) {
-        for (int index = 0; index < lines.size(); index++) {
-            if (lines.get(index).event == event) {
-                return lines.get(index);
-            }
-        }
-        return null;
+        return streamLines().anyMatch(line -> line.event == event);
     }
 
     List<ModelEvent> listEvents() {
-        return lines.size() == 1
-                ? List.of(lines.getFirst().event)
-                : lines.stream().map(line -> line.event).distinct().toList();
+        return lines.length == 1
+                ? List.of(lines[0].event)
+                : streamLines()
+                        .filter(line -> line.isFirstOfEvent)
+                        .map(line -> line.event)
+                        .toList();
     }
 
     List<Item> listActiveItems() {
-        if (lines.size() == 1) {
-            return lines.getFirst().isActive() ? List.of(lines.getFirst().item) : List.of();
+        if (lines.length == 1) {
+            return lines[0].isActive() ? List.of(lines[0].createItem()) : List.of();
         }
-        List<Item> items = new ArrayList<>(lines.size());
+        var items = new Item[lines.length];
+        int count = 0;
         for (Line line : lines) {
             if (line.isActive()) {
-                items.add(line.item);
+                items[count++] = line.createItem();
             }
         }
-        return items;
+        return List.of(count == items.length ? items : Arrays.copyOf(items, count));
     }
 
     long getVisibleUntilMs(boolean isFirstVersion, long epochStartMs) {

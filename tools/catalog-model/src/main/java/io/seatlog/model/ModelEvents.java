@@ -16,17 +16,15 @@ import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The events and limit groups of the model, and the commands on them. */
 final class ModelEvents {
     final Long2ObjectHashMap<ModelEvent> eventsById = new Long2ObjectHashMap<>();
-    private final Map<Long, Integer> limitsByGroup = new HashMap<>();
-    private final Set<Long> retiredGroups = new HashSet<>();
+    final ModelHolds holds = new ModelHolds();
+    private final Map<Long, ModelGroup> groupsById = new HashMap<>();
     private long unreservedSeats;
 
     /** Whether the rules of cluster version 1 apply, also to carts. */
@@ -48,6 +46,7 @@ final class ModelEvents {
         boolean isNew = command instanceof CreateEvent && !eventsById.containsKey(command.eventId());
         ModelEvent event = isNew ? createEvent((CreateEvent) command) : getEvent(command.eventId());
         long nowMs = Math.max(timestampMs, event.timeMs);
+        holds.queueDueCarts(nowMs);
         event.advanceTime(nowMs);
         if (!isNew && !(command instanceof ReadEvent)) {
             changeEvent(command, event, nowMs);
@@ -57,18 +56,23 @@ final class ModelEvents {
     }
 
     private ModelEvent createEvent(CreateEvent create) {
-        var event = new ModelEvent(create);
-        if (retiredGroups.contains(event.group)) {
+        ModelGroup group = create.ticketLimit() == 0
+                ? null
+                : groupsById.getOrDefault(create.limitGroup(), new ModelGroup(create.ticketLimit()));
+        var event = new ModelEvent(create, group);
+        if (group != null && group.isRetired) {
             throw new Rejection(CatalogStatus.LIMIT_GROUP_RETIRED);
         }
-        if (limitsByGroup.getOrDefault(event.group, event.ticketLimit) != event.ticketLimit) {
+        if (group != null && group.ticketLimit != create.ticketLimit()) {
             throw new Rejection(CatalogStatus.LIMIT_MISMATCH);
         }
         if (event.reservedSeats > unreservedSeats) {
             throw new Rejection(CatalogStatus.CATALOG_FULL);
         }
         unreservedSeats -= event.reservedSeats;
-        limitsByGroup.put(event.group, event.ticketLimit);
+        if (group != null && create.limitGroup() != 0) {
+            groupsById.put(create.limitGroup(), group);
+        }
         eventsById.put(event.id, event);
         return event;
     }
@@ -116,40 +120,41 @@ final class ModelEvents {
             Item item = command.items().get(index);
             CatalogStatus status = event.checkPosition(item, true);
             int sectionCount = countsBySection.merge(item.section(), item.count(), Integer::sum);
-            if (status == CatalogStatus.OK
-                    && !canMove(event.sections.get(item.section()), item, sectionCount, source)) {
+            if (status == CatalogStatus.OK && !canMove(event.sections[item.section()], item, sectionCount, source)) {
                 status = isBlock ? CatalogStatus.SEAT_UNAVAILABLE : CatalogStatus.NOT_BLOCKED;
             }
             if (status != CatalogStatus.OK) {
                 throw new Rejection(status, item, index);
             }
         }
-        command.items().forEach(item -> event.sections.get(item.section()).moveToChannel(item, source, target));
+        command.items().forEach(item -> event.sections[item.section()].moveToChannel(item, source, target));
         event.channels.add(command.channel());
     }
 
     private boolean canMove(ModelSection section, Item item, int sectionCount, String source) {
-        if (section.isGeneral()) {
+        if (section.isGeneral) {
             return sectionCount
                     <= (source.isEmpty() || isFirstVersion
                             ? section.getFreeQuantity(source)
                             : section.getQuota(source));
         }
         return source.isEmpty()
-                ? section.isFree(item, source)
+                ? section.isFree(item.firstSeat(), item.count(), source)
                 : IntStream.range(item.firstSeat(), item.firstSeat() + item.count())
                         .allMatch(seat -> section.getChannel(seat).equals(source));
     }
 
-    void retireGroup(long group) {
-        if (!limitsByGroup.containsKey(group)) {
+    void retireGroup(long groupId) {
+        ModelGroup group = groupsById.get(groupId);
+        if (group == null) {
             throw new Rejection(CatalogStatus.LIMIT_GROUP_NOT_FOUND);
         }
         if (eventsById.values().stream().anyMatch(event -> event.group == group && !event.isArchived())) {
             throw new Rejection(CatalogStatus.LIMIT_GROUP_IN_USE);
         }
-        if (!retiredGroups.add(group)) {
+        if (group.isRetired) {
             throw new Rejection(CatalogStatus.LIMIT_GROUP_RETIRED);
         }
+        group.isRetired = true;
     }
 }

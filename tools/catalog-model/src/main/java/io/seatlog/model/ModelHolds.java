@@ -1,69 +1,73 @@
 package io.seatlog.model;
 
 import io.seatlog.model.ModelCart.Line;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The carts that hold seats in one event, in a linked list by deadline. A cart's first line in that event is its node. */
+/**
+ * Expires held carts in each event by that event's time. A cart enters the queues of its events only once some event's time has reached its
+ * deadline, and most carts end before that.
+ */
 final class ModelHolds {
-    private @Nullable Line first;
-    private @Nullable Line last;
-    private int count;
+    /** The carts with one deadline. A cart that ends leaves null. */
+    static final class Bucket {
+        private final long deadlineMs;
+        private final List<@Nullable ModelCart> carts = new ArrayList<>();
 
-    int getCount() {
-        return count;
-    }
-
-    /**
-     * Searches from the end, where most new deadlines belong.
-     *
-     * @param replacedLine a node with the same deadline, which saves the search
-     */
-    void addHold(ModelCart cart, Line line, @Nullable Line replacedLine) {
-        line.heldCart = cart;
-        line.deadlineMs = cart.deadlineMs;
-        Line previous = replacedLine == null ? last : replacedLine;
-        Line next = replacedLine == null ? null : replacedLine.next;
-        while (previous != null && previous.deadlineMs > line.deadlineMs) {
-            next = previous;
-            previous = previous.previous;
-        }
-        linkLines(previous, line);
-        linkLines(line, next);
-        count++;
-    }
-
-    /** Does nothing if the line is no node. */
-    void removeHold(Line line) {
-        if (line.heldCart != null) {
-            linkLines(line.previous, line.next);
-            line.heldCart = null;
-            line.previous = null;
-            line.next = null;
-            count--;
+        private Bucket(long deadlineMs) {
+            this.deadlineMs = deadlineMs;
         }
     }
 
-    /** Removes and returns a cart whose deadline is not after {@code timeMs}. */
-    @Nullable
-    ModelCart pollExpiredCart(long timeMs) {
-        if (first == null || first.deadlineMs > timeMs) {
-            return null;
+    private final Long2ObjectHashMap<Bucket> bucketsByDeadline = new Long2ObjectHashMap<>();
+    private final Queue<Bucket> buckets = new PriorityQueue<>(Comparator.comparingLong(bucket -> bucket.deadlineMs));
+
+    /** Remove the cart before changing its deadline or its lines. */
+    void addHold(ModelCart cart) {
+        Bucket bucket = bucketsByDeadline.get(cart.deadlineMs);
+        if (bucket == null) {
+            bucket = new Bucket(cart.deadlineMs);
+            bucketsByDeadline.put(cart.deadlineMs, bucket);
+            buckets.add(bucket);
         }
-        ModelCart cart = first.heldCart;
-        removeHold(first);
-        return cart;
+        cart.bucket = bucket;
+        cart.bucketIndex = bucket.carts.size();
+        bucket.carts.add(cart);
+        for (Line line : cart.getLines()) {
+            line.event.heldCartCount += line.isFirstOfEvent ? 1 : 0;
+        }
     }
 
-    private void linkLines(@Nullable Line previous, @Nullable Line next) {
-        if (previous == null) {
-            first = next;
+    /** Requires a cart that has expired in none of its events. */
+    void removeHold(ModelCart cart) {
+        Bucket bucket = cart.bucket;
+        cart.bucket = null;
+        if (bucket != null) {
+            bucket.carts.set(cart.bucketIndex, null);
         } else {
-            previous.next = next;
+            cart.listEvents().forEach(event -> event.dueCarts.remove(cart));
         }
-        if (next == null) {
-            last = previous;
-        } else {
-            next.previous = previous;
+        for (Line line : cart.getLines()) {
+            line.event.heldCartCount -= line.isFirstOfEvent ? 1 : 0;
+        }
+    }
+
+    /** Must precede {@link ModelEvent#advanceTime} with this time. */
+    void queueDueCarts(long timeMs) {
+        while (!buckets.isEmpty() && buckets.element().deadlineMs <= timeMs) {
+            Bucket bucket = buckets.remove();
+            bucketsByDeadline.remove(bucket.deadlineMs);
+            for (ModelCart cart : bucket.carts) {
+                if (cart != null) {
+                    cart.bucket = null;
+                    cart.listEvents().forEach(event -> event.addDueCart(cart));
+                }
+            }
         }
     }
 }

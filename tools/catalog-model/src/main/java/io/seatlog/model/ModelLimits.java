@@ -3,20 +3,16 @@ package io.seatlog.model;
 import io.seatlog.model.ModelCart.Line;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /** The seats that count against each owner's limits. */
 final class ModelLimits {
-    private record Key(long owner, long group) {}
+    /** The held carts with a limited event that were not credited, linked by {@link ModelCart#nextOfOwner}. */
+    private final PagedMap<ModelCart> heldCarts = new PagedMap<>();
 
-    private final Map<Key, Integer> boughtCounts = new HashMap<>();
-
-    /** The held carts with a limited event that were not credited. */
-    private final Long2ObjectHashMap<List<ModelCart>> heldCarts = new Long2ObjectHashMap<>();
+    /** The owners that may have a count in {@link ModelGroup#boughtCounts}. */
+    private final PagedMap<Boolean> buyers = new PagedMap<>();
 
     /** The latest deadline that was credited to each owner. */
     private final Long2LongHashMap ownerTimes = new Long2LongHashMap(0);
@@ -26,53 +22,73 @@ final class ModelLimits {
     }
 
     void addHold(ModelCart cart) {
-        for (Line line : cart.lines) {
-            if (line.event.group != 0) {
-                heldCarts
-                        .computeIfAbsent(cart.owner, (long _) -> new ArrayList<>(1))
-                        .add(cart);
+        for (Line line : cart.getLines()) {
+            if (line.event.group != null) {
+                cart.nextOfOwner = heldCarts.put(cart.owner, cart);
                 return;
             }
         }
     }
 
     void removeHold(ModelCart cart) {
-        List<ModelCart> carts = heldCarts.get(cart.owner);
-        if (carts != null && carts.remove(cart) && carts.isEmpty()) {
-            heldCarts.remove(cart.owner);
+        ModelCart previous = null;
+        ModelCart current = heldCarts.get(cart.owner);
+        while (current != null && current != cart) {
+            previous = current;
+            current = current.nextOfOwner;
         }
+        if (current == null) {
+            return;
+        }
+        if (previous != null) {
+            previous.nextOfOwner = cart.nextOfOwner;
+        } else {
+            heldCarts.put(cart.owner, cart.nextOfOwner);
+        }
+        cart.nextOfOwner = null;
     }
 
     void addBought(long owner, Line line, int sign) {
-        if (line.isCharged && line.event.group != 0) {
-            boughtCounts.merge(
-                    new Key(owner, line.event.group),
-                    sign * line.item.count(),
-                    (first, second) -> first + second == 0 ? null : first + second);
+        if (line.isCharged && line.event.group != null) {
+            buyers.put(owner, true);
+            line.event.group.boughtCounts.addAndGet(owner, (long) sign * line.count);
         }
     }
 
+    /** Returns false if {@link #countSeats} is 0 for all groups. */
+    boolean hasSeats(long owner) {
+        return heldCarts.get(owner) != null || buyers.get(owner) != null;
+    }
+
     /** Returns the bought seats, and the held ones whose deadline is after {@code nowMs}. */
-    int countSeats(long owner, long group, long nowMs) {
-        int count = boughtCounts.getOrDefault(new Key(owner, group), 0);
-        for (ModelCart cart : heldCarts.getOrDefault(owner, List.of())) {
+    long countSeats(long owner, ModelGroup group, long nowMs) {
+        long count = group.boughtCounts.get(owner);
+        for (ModelCart cart = heldCarts.get(owner); cart != null; cart = cart.nextOfOwner) {
             count += cart.deadlineMs > nowMs ? countInGroup(cart, group) : 0;
         }
         return count;
     }
 
-    private static int countInGroup(ModelCart cart, long group) {
+    private List<ModelCart> listHeldCarts(long owner) {
+        List<ModelCart> carts = new ArrayList<>();
+        for (ModelCart cart = heldCarts.get(owner); cart != null; cart = cart.nextOfOwner) {
+            carts.add(cart);
+        }
+        return carts;
+    }
+
+    private static int countInGroup(ModelCart cart, ModelGroup group) {
         int count = 0;
-        for (Line line : cart.lines) {
-            count += line.event.group == group ? line.item.count() : 0;
+        for (Line line : cart.getLines()) {
+            count += line.event.group == group ? line.count : 0;
         }
         return count;
     }
 
     /** Credits the earliest holds until the owner has at most {@code maxCount} seats in the group. */
-    void creditHolds(long owner, long group, int maxCount) {
-        while (heldCarts.containsKey(owner) && countSeats(owner, group, 0) > maxCount) {
-            ModelCart earliest = heldCarts.getOrDefault(owner, List.of()).stream()
+    void creditHolds(long owner, ModelGroup group, int maxCount) {
+        while (heldCarts.get(owner) != null && countSeats(owner, group, 0) > maxCount) {
+            ModelCart earliest = listHeldCarts(owner).stream()
                     .filter(cart -> countInGroup(cart, group) > 0)
                     .min(Comparator.<ModelCart>comparingLong(cart -> cart.deadlineMs)
                             .thenComparingLong(cart -> cart.id)

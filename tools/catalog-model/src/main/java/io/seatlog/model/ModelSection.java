@@ -3,45 +3,65 @@ package io.seatlog.model;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.Section;
 import io.seatlog.catalog.SectionKind;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The free seats of a section, by channel; the empty name is general sale. */
 final class ModelSection {
-    final Section layout;
-    private final BitSet rowEnds = new BitSet();
-    private final BitSet freeGeneralSaleSeats = new BitSet();
-    private final Map<String, BitSet> freeSeats = new HashMap<>();
-    private final Map<String, Integer> freeQuantities = new HashMap<>();
+    private static final class Channel {
+        long[] freeSeats = {};
+        int freeQuantity;
 
-    /** The blocked general admission of each channel, and how much the channel has taken beyond that. */
-    private final Map<String, Integer> quotas = new HashMap<>();
+        /** The blocked general admission, and how much the channel has taken beyond that. */
+        int quota;
 
-    private final Map<String, Integer> unblockedQuantities = new HashMap<>();
+        int unblockedQuantity;
+    }
+
+    final int capacity;
+    final boolean isGeneral;
+    private final int rowLength;
+
+    /** Null if all rows have {@link #rowLength}. */
+    private final int @Nullable [] rowEnds;
+
+    // Of general sale. No seat below lowestFreeSeat is free.
+    private final long[] freeSeats;
+    private int freeQuantity;
+    private int lowestFreeSeat;
+
+    private boolean wasBlocked;
+    private final Map<String, Channel> channels = new HashMap<>();
     private final Map<Integer, String> channelsBySeat = new HashMap<>();
 
     ModelSection(Section layout) {
-        this.layout = layout;
-        if (isGeneral()) {
-            freeQuantities.put("", layout.capacity());
-            return;
-        }
-        getFreeSeats("").set(0, layout.capacity());
-        for (int row = 0, end = 0; end < layout.capacity(); row++) {
-            end += layout.rowLengths().isEmpty()
-                    ? layout.rowLength()
-                    : layout.rowLengths().get(row);
-            rowEnds.set(Math.min(end, layout.capacity()));
+        capacity = layout.capacity();
+        isGeneral = layout.kind() == SectionKind.GENERAL;
+        rowLength = layout.rowLength();
+        freeQuantity = isGeneral ? capacity : 0;
+        freeSeats = SeatBits.createEmpty(capacity - freeQuantity);
+        SeatBits.setRange(freeSeats, 0, capacity - freeQuantity, true);
+        rowEnds = layout.rowLengths().isEmpty()
+                ? null
+                : layout.rowLengths().stream().mapToInt(length -> length).toArray();
+        if (rowEnds != null) {
+            Arrays.parallelPrefix(rowEnds, Integer::sum);
         }
     }
 
-    boolean isGeneral() {
-        return layout.kind() == SectionKind.GENERAL;
+    private Channel getChannelState(String name) {
+        return channels.computeIfAbsent(name, _ -> {
+            var channel = new Channel();
+            channel.freeSeats = new long[freeSeats.length];
+            return channel;
+        });
     }
 
-    private BitSet getFreeSeats(String channel) {
-        return channel.isEmpty() ? freeGeneralSaleSeats : freeSeats.computeIfAbsent(channel, _ -> new BitSet());
+    private long[] getFreeSeats(String channel) {
+        return channel.isEmpty() ? freeSeats : getChannelState(channel).freeSeats;
     }
 
     String getChannel(int seat) {
@@ -49,81 +69,113 @@ final class ModelSection {
     }
 
     int countFreeSeats() {
-        return freeGeneralSaleSeats.cardinality()
-                + freeSeats.values().stream().mapToInt(BitSet::cardinality).sum()
-                + freeQuantities.values().stream().mapToInt(count -> count).sum();
+        return Stream.concat(Stream.of(""), channels.keySet().stream())
+                .mapToInt(channel -> getFreeQuantity(channel)
+                        + Arrays.stream(getFreeSeats(channel))
+                                .mapToInt(Long::bitCount)
+                                .sum())
+                .sum();
     }
 
     int getFreeQuantity(String channel) {
-        return freeQuantities.getOrDefault(channel, 0);
+        return channel.isEmpty() ? freeQuantity : getChannelState(channel).freeQuantity;
     }
 
     int getQuota(String channel) {
-        return quotas.getOrDefault(channel, 0);
+        return getChannelState(channel).quota;
     }
 
-    boolean isFree(Item item, String channel) {
-        return isGeneral()
-                ? getFreeQuantity(channel) >= item.count()
-                : getFreeSeats(channel).nextClearBit(item.firstSeat()) >= item.firstSeat() + item.count();
+    boolean isFree(int firstSeat, int count, String channel) {
+        return isGeneral
+                ? getFreeQuantity(channel) >= count
+                : SeatBits.findNext(getFreeSeats(channel), firstSeat, false) >= firstSeat + count;
     }
 
     /** Returns the first seat of the lowest free run within a row, or -1. */
     int findBestSeat(int count, String channel) {
-        BitSet free = getFreeSeats(channel);
-        for (int seat = free.nextSetBit(0); seat >= 0; ) {
-            int end = Math.min(free.nextClearBit(seat), rowEnds.nextSetBit(seat + 1));
+        long[] free = getFreeSeats(channel);
+        int seat = SeatBits.findNext(free, channel.isEmpty() ? lowestFreeSeat : 0, true);
+        if (channel.isEmpty()) {
+            lowestFreeSeat = seat < 0 ? capacity : seat;
+        }
+        while (seat >= 0) {
+            int end = Math.min(SeatBits.findNext(free, seat, false), findRowEnd(seat));
             if (end - seat >= count) {
                 return seat;
             }
-            seat = free.nextSetBit(end);
+            seat = SeatBits.findNext(free, end, true);
         }
         return -1;
     }
 
+    private int findRowEnd(int seat) {
+        if (rowEnds == null) {
+            return seat - seat % rowLength + rowLength;
+        }
+        int index = Arrays.binarySearch(rowEnds, seat + 1);
+        return rowEnds[index < 0 ? ~index : index];
+    }
+
     /** @param channel matters only for general admission: a seat returns to the channel that has it now */
-    void setFree(Item item, String channel, boolean isFree) {
-        if (isGeneral()) {
-            // What was unblocked while it was taken returns to general sale, and an exchange that keeps it takes it
-            // from there.
-            int publicCount = channel.isEmpty()
-                    ? 0
-                    : isFree
-                            ? Math.min(item.count(), unblockedQuantities.getOrDefault(channel, 0))
-                            : Math.max(0, item.count() - getFreeQuantity(channel));
-            int sign = isFree ? 1 : -1;
-            unblockedQuantities.merge(channel, -sign * publicCount, Integer::sum);
-            freeQuantities.merge("", sign * publicCount, Integer::sum);
-            freeQuantities.merge(channel, sign * (item.count() - publicCount), Integer::sum);
-            return;
-        }
-        if (channelsBySeat.isEmpty()) {
-            getFreeSeats("").set(item.firstSeat(), item.firstSeat() + item.count(), isFree);
-            return;
-        }
-        for (int seat = item.firstSeat(); seat < item.firstSeat() + item.count(); seat++) {
-            getFreeSeats(getChannel(seat)).set(seat, isFree);
+    void setFree(int firstSeat, int count, String channel, boolean isFree) {
+        if (isGeneral) {
+            setQuantityFree(count, channel, isFree);
+        } else if (!wasBlocked) {
+            setSeatsFree(firstSeat, count, "", isFree);
+        } else {
+            for (int seat = firstSeat; seat < firstSeat + count; seat++) {
+                setSeatsFree(seat, 1, getChannel(seat), isFree);
+            }
         }
     }
 
+    private void setSeatsFree(int firstSeat, int count, String channel, boolean isFree) {
+        SeatBits.setRange(getFreeSeats(channel), firstSeat, count, isFree);
+        if (isFree) {
+            lowestFreeSeat = Math.min(lowestFreeSeat, firstSeat);
+        }
+    }
+
+    private void setQuantityFree(int count, String name, boolean isFree) {
+        int sign = isFree ? 1 : -1;
+        if (name.isEmpty()) {
+            freeQuantity += sign * count;
+            return;
+        }
+        // What was unblocked while it was taken returns to general sale, and an exchange that keeps it takes it from
+        // there.
+        Channel channel = getChannelState(name);
+        int publicCount =
+                isFree ? Math.min(count, channel.unblockedQuantity) : Math.max(0, count - channel.freeQuantity);
+        channel.unblockedQuantity -= sign * publicCount;
+        freeQuantity += sign * publicCount;
+        channel.freeQuantity += sign * (count - publicCount);
+    }
+
+    /** Either {@code source} or {@code target} is general sale. */
     void moveToChannel(Item item, String source, String target) {
-        if (isGeneral()) {
-            int freeCount = Math.min(item.count(), getFreeQuantity(source));
-            freeQuantities.merge(source, -freeCount, Integer::sum);
-            freeQuantities.merge(target, freeCount, Integer::sum);
-            if (source.isEmpty()) {
-                quotas.merge(target, item.count() + unblockedQuantities.getOrDefault(target, 0), Integer::sum);
-                unblockedQuantities.remove(target);
-            } else {
-                quotas.merge(source, -item.count(), Integer::sum);
-                unblockedQuantities.merge(source, item.count() - freeCount, Integer::sum);
+        wasBlocked = true;
+        if (!isGeneral) {
+            for (int seat = item.firstSeat(); seat < item.firstSeat() + item.count(); seat++) {
+                setSeatsFree(seat, 1, target, SeatBits.isSet(getFreeSeats(source), seat));
+                setSeatsFree(seat, 1, source, false);
+                channelsBySeat.put(seat, target);
             }
             return;
         }
-        for (int seat = item.firstSeat(); seat < item.firstSeat() + item.count(); seat++) {
-            getFreeSeats(target).set(seat, getFreeSeats(source).get(seat));
-            getFreeSeats(source).clear(seat);
-            channelsBySeat.put(seat, target);
+        int freeCount = Math.min(item.count(), getFreeQuantity(source));
+        if (source.isEmpty()) {
+            Channel channel = getChannelState(target);
+            freeQuantity -= freeCount;
+            channel.freeQuantity += freeCount;
+            channel.quota += item.count() + channel.unblockedQuantity;
+            channel.unblockedQuantity = 0;
+        } else {
+            Channel channel = getChannelState(source);
+            freeQuantity += freeCount;
+            channel.freeQuantity -= freeCount;
+            channel.quota -= item.count();
+            channel.unblockedQuantity += item.count() - freeCount;
         }
     }
 }

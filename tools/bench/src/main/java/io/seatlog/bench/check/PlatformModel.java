@@ -5,8 +5,10 @@ import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.CartCommand;
 import io.seatlog.catalog.CatalogCommand.EventCommand;
+import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.IdList;
 import io.seatlog.catalog.SoldCart;
 import io.seatlog.command.Command;
 import io.seatlog.command.Epoch;
@@ -38,9 +40,7 @@ final class PlatformModel {
         if (command instanceof EventCommand eventCommand) {
             enterEvent(eventCommand.eventId());
         } else if (command instanceof CartCommand cartCommand) {
-            for (long eventId : cartCommand.events()) {
-                enterEvent(eventId);
-            }
+            enterEvents(cartCommand);
             SoldCart cart = catalog.findSoldCart(cartCommand.cartId());
             if (cart != null) {
                 enterEvent(cart.items().getFirst().event());
@@ -61,6 +61,19 @@ final class PlatformModel {
         return result;
     }
 
+    private void enterEvents(CartCommand command) {
+        if (command instanceof Hold hold) {
+            for (int index = 0; index < hold.items().size(); index++) {
+                enterEvent(hold.items().get(index).event());
+            }
+            return;
+        }
+        IdList eventIds = IdList.copyOf(command.events());
+        for (int index = 0; index < eventIds.size(); index++) {
+            enterEvent(eventIds.getLong(index));
+        }
+    }
+
     private void enterEvent(long eventId) {
         int rank = catalog.findRank(eventId);
         if (rank >= 0 && !enteredRanks.get(rank)) {
@@ -74,8 +87,10 @@ final class PlatformModel {
     long recordSubmission(Command command, long submissionMillis) {
         long latestMillis = 0;
         for (int index = 0; index < command.getKeyCount() && CatalogKeys.isEventKey(command.getKey(index)); index++) {
-            long earlierMillis = submissionMillisByKey.get(command.getKey(index));
-            submissionMillisByKey.put(command.getKey(index), Math.max(earlierMillis, submissionMillis));
+            long earlierMillis = submissionMillisByKey.put(command.getKey(index), submissionMillis);
+            if (earlierMillis > submissionMillis) {
+                submissionMillisByKey.put(command.getKey(index), earlierMillis);
+            }
             latestMillis = Math.max(latestMillis, earlierMillis);
         }
         return latestMillis;

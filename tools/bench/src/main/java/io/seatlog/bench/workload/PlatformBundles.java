@@ -1,5 +1,6 @@
 package io.seatlog.bench.workload;
 
+import io.seatlog.catalog.IdList;
 import io.seatlog.catalog.Item;
 import java.util.Arrays;
 import java.util.List;
@@ -46,9 +47,11 @@ final class PlatformBundles {
 
     List<Long> listEvents(int firstRank, long cartBits) {
         int[] ranks = drawRanks(firstRank, cartBits);
-        var eventIds = new Long[ranks.length];
-        Arrays.setAll(eventIds, index -> catalog.getEventId(ranks[index]));
-        return List.of(eventIds);
+        var eventIds = new long[ranks.length];
+        for (int index = 0; index < ranks.length; index++) {
+            eventIds[index] = catalog.getEventId(ranks[index]);
+        }
+        return IdList.wrap(eventIds);
     }
 
     /** @param itemBits determine the sections and the seat count */
@@ -56,7 +59,9 @@ final class PlatformBundles {
         int[] ranks = drawRanks(firstRank, cartBits);
         int count = 1 + Hashes.scaleBits(Hashes.mixBits(itemBits + 16), 2);
         var items = new Item[ranks.length];
-        Arrays.setAll(items, index -> drawItem(ranks[index], count, Hashes.mixBits(itemBits + 17 + index)));
+        for (int index = 0; index < ranks.length; index++) {
+            items[index] = drawItem(ranks[index], count, Hashes.mixBits(itemBits + 17 + index));
+        }
         return List.of(items);
     }
 
@@ -73,9 +78,13 @@ final class PlatformBundles {
         long position = Hashes.mixBits(cartBits + 15);
         int[] ranks = new int[2 + Hashes.scaleBits(Hashes.mixBits(position), MAX_EVENTS - 1)];
         ranks[0] = firstRank;
-        int count = 1;
         for (int drawIndex = 1; drawIndex < ranks.length; drawIndex++, position += GOLDEN_RATIO) {
-            ranks[count] = ranksByQuantile[(int) (position >>> (Long.SIZE - QUANTILE_BITS))];
+            ranks[drawIndex] = ranksByQuantile[(int) (position >>> (Long.SIZE - QUANTILE_BITS))];
+        }
+        // A loop of its own lets the table's cache misses overlap.
+        int count = 1;
+        for (int drawIndex = 1; drawIndex < ranks.length; drawIndex++) {
+            ranks[count] = ranks[drawIndex];
             int firstIndex = 0;
             while (ranks[firstIndex] != ranks[count]) {
                 firstIndex++;

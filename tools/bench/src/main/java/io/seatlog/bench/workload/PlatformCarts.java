@@ -10,6 +10,7 @@ import io.seatlog.catalog.CatalogCommand.Refund;
 import io.seatlog.catalog.CatalogCommand.Release;
 import io.seatlog.catalog.CatalogCommand.Scan;
 import io.seatlog.catalog.CatalogCommand.Transfer;
+import io.seatlog.catalog.IdList;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.SoldCart;
 import java.util.List;
@@ -127,8 +128,8 @@ final class PlatformCarts {
             return bundles.listEvents(cart.rank, cart.bits);
         }
         return cart.secondRank == cart.rank
-                ? List.of(catalog.getEventId(cart.rank))
-                : List.of(catalog.getEventId(cart.rank), catalog.getEventId(cart.secondRank));
+                ? IdList.wrap(catalog.getEventId(cart.rank))
+                : IdList.wrap(catalog.getEventId(cart.rank), catalog.getEventId(cart.secondRank));
     }
 
     private List<Item> drawItems(Draw cart, long bits) {
