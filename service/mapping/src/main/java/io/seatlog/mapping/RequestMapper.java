@@ -26,6 +26,7 @@ import io.seatlog.catalog.CatalogCommand.Scan;
 import io.seatlog.catalog.CatalogCommand.Transfer;
 import io.seatlog.catalog.CatalogCommand.Unblock;
 import io.seatlog.catalog.EventState;
+import io.seatlog.catalog.IdList;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.SoldCart;
 import java.util.List;
@@ -160,14 +161,18 @@ public final class RequestMapper {
     public static CatalogRequest toRequest(CatalogCommand command) {
         CatalogRequest.Builder request = CatalogRequest.newBuilder();
         switch (command) {
-            case Hold fields ->
-                request.setHold(CatalogRequest.Hold.newBuilder()
+            case Hold fields -> {
+                var hold = CatalogRequest.Hold.newBuilder()
                         .setCartId(fields.cartId())
                         .setOwner(fields.owner())
                         .setTtlMs(fields.ttlMs())
                         .setChannel(fields.channel())
-                        .setNotAfterMs(fields.notAfterMs())
-                        .addAllItems(toMessages(fields.items())));
+                        .setNotAfterMs(fields.notAfterMs());
+                for (int index = 0; index < fields.items().size(); index++) {
+                    hold.addItems(ValueMapper.toMessage(fields.items().get(index)));
+                }
+                request.setHold(hold);
+            }
             case Extend fields ->
                 request.setExtend(CatalogRequest.Extend.newBuilder()
                         .setCartId(fields.cartId())
@@ -268,11 +273,15 @@ public final class RequestMapper {
     }
 
     private static CatalogRequest.ChangeCart.Builder buildChangeCart(CatalogCommand.CartCommand fields) {
-        return CatalogRequest.ChangeCart.newBuilder()
+        var change = CatalogRequest.ChangeCart.newBuilder()
                 .setCartId(fields.cartId())
                 .setOwner(fields.owner())
-                .addAllEvents(fields.events())
                 .setVersion(fields.version());
+        IdList events = IdList.copyOf(fields.events());
+        for (int index = 0; index < events.size(); index++) {
+            change.addEvents(events.getLong(index));
+        }
+        return change;
     }
 
     private static CatalogRequest.ChangeEvent.Builder buildChangeEvent(CatalogCommand.EventCommand fields) {

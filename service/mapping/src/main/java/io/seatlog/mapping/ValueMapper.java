@@ -22,6 +22,10 @@ public final class ValueMapper {
             .map(status -> Status.valueOf(status.name()))
             .toList();
 
+    private static final List<CartInfo.State> CART_STATES = Arrays.stream(CartState.values())
+            .map(state -> CartInfo.State.valueOf(state.name()))
+            .toList();
+
     private ValueMapper() {}
 
     public static Status toMessage(CatalogStatus status) {
@@ -29,7 +33,7 @@ public final class ValueMapper {
     }
 
     public static CartInfo.State toMessage(CartState state) {
-        return CartInfo.State.valueOf(state.name());
+        return CART_STATES.get(state.ordinal());
     }
 
     public static EventInfo.State toMessage(EventState state) {

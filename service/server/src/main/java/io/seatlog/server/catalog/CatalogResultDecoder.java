@@ -2,31 +2,41 @@ package io.seatlog.server.catalog;
 
 import io.seatlog.api.CatalogResponse;
 import io.seatlog.api.Status;
+import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.ResultCodec;
 import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
 import io.seatlog.mapping.ResponseMapper;
+import io.seatlog.mapping.ResponseWriter;
+import io.seatlog.mapping.ValueMapper;
 import io.seatlog.server.submission.OutcomeDecoder;
 
 /** Maps the results of catalog commands to responses. */
 public final class CatalogResultDecoder extends OutcomeDecoder {
-    private CatalogResponse.Builder response = CatalogResponse.newBuilder();
+    private CatalogResult result = new CatalogResult.RetirementResult(0);
 
     @Override
-    protected Status decodeResult(ByteReader result) {
-        response = ResponseMapper.toResponse(ResultCodec.readResult(result));
-        if (response.getStatus() == Status.INVALID) {
+    protected Status decodeResult(ByteReader bytes) {
+        result = ResultCodec.readResult(bytes);
+        if (result.status() == CatalogStatus.INVALID) {
             throw new IllegalStateException("the catalog rejected a command that passed validation");
         }
-        return response.getStatus();
+        return ValueMapper.toMessage(result.status());
     }
 
     @Override
-    protected CatalogResponse buildBody() {
-        return getResponse().build();
+    protected void writeBody(ByteWriter body) {
+        if (hasResult()) {
+            ResponseWriter.writeResponse(body, result);
+        } else {
+            byte[] bytes = getResponse().build().toByteArray();
+            body.writeBytes(bytes, 0, bytes.length);
+        }
     }
 
     CatalogResponse.Builder getResponse() {
-        return hasResult() ? response : createResponse(getStatus(), getDetail());
+        return hasResult() ? ResponseMapper.toResponse(result) : createResponse(getStatus(), getDetail());
     }
 
     /** Returns the response to a command that has no result. */

@@ -13,6 +13,7 @@ import io.seatlog.catalog.CommandCodec;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.CommandLog;
+import io.seatlog.mapping.CartRequestReader;
 import io.seatlog.server.access.Caller;
 import io.seatlog.server.submission.InvalidInputException;
 import io.seatlog.server.submission.RequestIds;
@@ -31,6 +32,7 @@ public final class CatalogStreamFormat implements StreamFormat {
 
     private final CommandLog log;
     private final CatalogResultDecoder decoder = new CatalogResultDecoder();
+    private final CartRequestReader cartReader = new CartRequestReader();
     private final CatalogKeys keys = new CatalogKeys();
     private final ByteWriter payload = new ByteWriter(256);
     private final IntArrayList offsetsAndLengths = new IntArrayList();
@@ -75,14 +77,20 @@ public final class CatalogStreamFormat implements StreamFormat {
             throw new InvalidInputException(
                     "request", "has " + byteCount + " bytes; expected at most " + CatalogCommands.MAX_REQUEST_BYTES);
         }
-        CatalogCommand command;
-        try {
-            command = CatalogCommands.validateRequest(PARSER.parseFrom(message, offset, byteCount));
-        } catch (InvalidProtocolBufferException exception) {
-            throw new InvalidInputException("request", "is malformed: " + exception.getMessage());
+        CatalogCommand command = cartReader.tryReadCommand(message, offset, byteCount);
+        if (command == null) {
+            command = parseCommand(offset, byteCount);
         }
         StreamFormat.checkScope(caller, CatalogCommands.getRequiredScope(command.getOperation()));
         encodeCommand(batch, requestIdHigh, requestIdLow, CatalogCommands.applyScopes(command, caller, log));
+    }
+
+    private CatalogCommand parseCommand(int offset, int byteCount) throws InvalidInputException {
+        try {
+            return CatalogCommands.validateRequest(PARSER.parseFrom(message, offset, byteCount));
+        } catch (InvalidProtocolBufferException exception) {
+            throw new InvalidInputException("request", "is malformed: " + exception.getMessage());
+        }
     }
 
     void encodeCommand(BatchBuilder batch, long requestIdHigh, long requestIdLow, CatalogCommand command)

@@ -74,7 +74,7 @@ public final class LogSubmitter implements CatalogSubmitter {
         dispatcher.submitRead(
                 (batch, high, low) -> format.encodeCommand(batch, high, low, read),
                 format.getDecoder(),
-                () -> response.complete(format.getDecoder().buildBody()),
+                () -> response.complete(format.getDecoder().getResponse().build()),
                 failure -> response.complete(
                         CatalogResultDecoder.createResponse(failure.getStatus(), failure.getRetryAfterMs())
                                 .build()));

@@ -1,9 +1,8 @@
 package io.seatlog.server.submission;
 
-import com.google.protobuf.Empty;
-import com.google.protobuf.MessageLite;
 import io.seatlog.api.Status;
 import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
 import io.seatlog.command.FutureRequestId;
 import io.seatlog.command.Results;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +34,8 @@ public abstract class OutcomeDecoder {
         return 0;
     }
 
-    /** Returns what a stream with {@link StreamFormat#hasResultBodies} sends for the entry. */
-    protected MessageLite buildBody() {
-        return Empty.getDefaultInstance();
-    }
+    /** Appends the fields that a stream with {@link StreamFormat#hasResultBodies} sends for the entry. */
+    protected void writeBody(ByteWriter body) {}
 
     public OutcomeDecoder decodeEntry(Results results, int entry) {
         hasResult = false;

@@ -2,7 +2,6 @@ package io.seatlog.server.submission;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
 import io.grpc.Drainable;
 import io.grpc.MethodDescriptor;
@@ -87,6 +86,7 @@ public final class StreamCodec {
     private final ByteWriter statuses = new ByteWriter(MAX_COLUMN_BYTES);
     private final ByteWriter details = new ByteWriter(MAX_COLUMN_BYTES);
     private final ByteWriter bodies = new ByteWriter(MAX_COLUMN_BYTES);
+    private final ByteWriter body = new ByteWriter(256);
     private final ResultBatch.Builder otherFields = ResultBatch.newBuilder();
     private byte[] output = new byte[4 * MAX_COLUMN_BYTES];
     private byte[] input = new byte[1 << 16];
@@ -209,12 +209,18 @@ public final class StreamCodec {
         var _ = takeResults();
     }
 
-    /** Adds the body of the last result. */
-    void addBody(MessageLite body) {
-        byte[] bytes = body.toByteArray();
+    /** Adds the body of the last result, which {@code decoder} has decoded. */
+    void addBody(OutcomeDecoder decoder) {
+        body.truncate(0);
+        decoder.writeBody(body);
         bodies.writeVarint(RESULTS_TAG);
-        bodies.writeVarint(bytes.length);
-        bodies.writeBytes(bytes, 0, bytes.length);
+        bodies.writeVarint(body.getLength());
+        bodies.writeBytes(body.getArray(), 0, body.getLength());
+    }
+
+    void addEmptyBody() {
+        bodies.writeVarint(RESULTS_TAG);
+        bodies.writeVarint(0);
     }
 
     boolean isFull() {

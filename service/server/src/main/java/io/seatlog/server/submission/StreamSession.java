@@ -1,6 +1,5 @@
 package io.seatlog.server.submission;
 
-import com.google.protobuf.Empty;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Status;
 import io.seatlog.api.StreamState;
@@ -209,7 +208,7 @@ public final class StreamSession {
         if (futureRequestIdError == null) {
             codec.addResult(sequence, decoder.getStatus(), decoder.getDetail());
             if (format.hasResultBodies()) {
-                codec.addBody(decoder.buildBody());
+                codec.addBody(decoder);
             }
         } else {
             addFailure(sequence, Status.INVALID, decoder.getDetail());
@@ -220,7 +219,7 @@ public final class StreamSession {
     private void addFailure(long sequence, Status status, long detail) {
         codec.addResult(sequence, status, detail);
         if (format.hasResultBodies()) {
-            codec.addBody(Empty.getDefaultInstance());
+            codec.addEmptyBody();
         }
     }
 
