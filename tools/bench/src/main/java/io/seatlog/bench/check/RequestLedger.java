@@ -1,6 +1,7 @@
 package io.seatlog.bench.check;
 
 import io.seatlog.api.Status;
+import io.seatlog.bench.workload.ResultHashes;
 import io.seatlog.bench.workload.Workload;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogStatus;
@@ -119,7 +120,7 @@ public final class RequestLedger {
     }
 
     static int encodeResult(CatalogResult result) {
-        return encodeResult(CATALOG_STATUSES[result.status().ordinal()], result.hashCode());
+        return encodeResult(CATALOG_STATUSES[result.status().ordinal()], ResultHashes.hashResult(result));
     }
 
     static int getResultCode(long word) {

@@ -2,6 +2,7 @@ package io.seatlog.bench.client;
 
 import io.seatlog.api.CatalogResponse;
 import io.seatlog.api.Status;
+import io.seatlog.bench.workload.ResultHashes;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.client.CatalogBatchClient;
@@ -10,7 +11,6 @@ import io.seatlog.client.ClientOptions;
 import io.seatlog.client.ResultHandler;
 import io.seatlog.client.Statuses;
 import io.seatlog.mapping.RequestMapper;
-import io.seatlog.mapping.ResponseMapper;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
@@ -38,9 +38,7 @@ public final class CatalogSender extends LibrarySender<CatalogBatchClient> {
     }
 
     static long computeDetail(CatalogResponse response) {
-        return RESULT_STATUSES.contains(response.getStatus())
-                ? ResponseMapper.toResult(response).hashCode()
-                : 0;
+        return RESULT_STATUSES.contains(response.getStatus()) ? ResultHashes.hashResponse(response) : 0;
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.seatlog.api.history.StatePage;
 import io.seatlog.bench.workload.PlatformCatalog;
 import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.bench.workload.RequestIds;
+import io.seatlog.bench.workload.ResultHashes;
 import io.seatlog.bench.workload.Workload;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.CartCommand;
@@ -128,7 +129,7 @@ class PlatformCheckTest {
             checker.ledger.recordReply(
                     arrival.getIndex(),
                     Status.valueOf(result.status().name()),
-                    result.hashCode(),
+                    ResultHashes.hashResult(result),
                     arrival.getOffsetMicros());
             offerEvent(history, createInstance(arrival.getIndex(), timestampMicros, command, result));
         }
