@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A named workload with a fault schedule. The resource {@code scenarios.csv} has a row for each, which names its fault
- * file in the resource directory {@code faults}, {@code traffic.csv} can add a peak or bundles, and
+ * file in the resource directory {@code faults}, {@code traffic.csv} can add a peak, bundles or retries, and
  * {@code requirements.csv} has the limits that it must meet.
  *
  * @param batchLimit null for the cluster's default
@@ -59,7 +59,7 @@ public record Scenario(
     private static final List<String> REQUIREMENT_COLUMNS = List.of("scenarios", "measure", "bound", "limit", "except");
     private static final String TRAFFIC_NAME = "traffic.csv";
     private static final List<String> TRAFFIC_COLUMNS =
-            List.of("scenarios", "peak_factor", "peak_start_s", "peak_duration_s", "bundle_percent");
+            List.of("scenarios", "peak_factor", "peak_start_s", "peak_duration_s", "bundle_percent", "retry_percent");
 
     private static final Splitter NAME_SPLITTER = Splitter.on(';').omitEmptyStrings();
 
@@ -99,7 +99,8 @@ public record Scenario(
                             row.getDouble(1, 1, 100),
                             Duration.ofSeconds(row.getLong(2, 0, Integer.MAX_VALUE)),
                             Duration.ofSeconds(row.getLong(3, 0, Integer.MAX_VALUE)),
-                            (int) row.getLong(4, 0, 100));
+                            (int) row.getLong(4, 0, 100),
+                            (int) row.getLong(5, 0, 100));
                 }
             }
         }

@@ -64,6 +64,7 @@ public final class FeedChecker {
         int[] lastPositions = new int[workload.getCatalog().getEventCount()];
         changes.build().forEachOrdered(change -> checkChange(change, receivedIndexes, lastPositions));
         ledger.streamSubmissions()
+                .filter(index -> workload.getOriginal(index) == index)
                 .filter(index -> !receivedIndexes.get(Math.toIntExact(index)) && isSuccessfulChange(index))
                 .forEach(index -> reportViolation(index, "succeeded, but is not in the feed"));
     }

@@ -178,7 +178,10 @@ final class SequentialReplay {
         int siteHash = instance.computeSiteHash(entry);
         CatalogCommand catalogCommand = instance.getCatalogCommand(entry);
         if (catalogCommand != null) {
-            ledger.recordExecution(index, position, siteHash, executeCatalogCommand(instance, entry, catalogCommand));
+            int resultCode = executeCatalogCommand(instance, entry, catalogCommand);
+            for (; index != Workload.NO_INDEX; index = run.workload().getNextRepeat(index)) {
+                ledger.recordExecution(index, position, siteHash, resultCode);
+            }
             return;
         }
         if (!instance.loadRequest(entry, run.seatCount(), executedRequest)) {

@@ -33,7 +33,9 @@ public final class RegionCounters {
     /** Executed commands whose latencies are also summarized separately. */
     public enum Subset {
         SUCCESSFUL_HOLDS,
-        OUTSIDE_HOT_EVENT
+        OUTSIDE_HOT_EVENT,
+        /** Recorded only in a run with {@link io.seatlog.bench.workload.PlatformWorkload#hasRetries retries}. */
+        FIRST_ATTEMPTS
     }
 
     private final List<Histogram> subsetLatencies =

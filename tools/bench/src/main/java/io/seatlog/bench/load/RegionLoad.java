@@ -186,18 +186,18 @@ public final class RegionLoad implements AutoCloseable {
         long tag = (index << TAG_TIME_BITS) | (arrival.getOffsetMicros() & TAG_TIME_MASK);
         long idHigh = plan.requestIds.encodeHigh(originalIndex, unixMillis);
         long idLow = plan.requestIds.encodeLow(originalIndex, unixMillis);
+        boolean isOriginal = originalIndex == index;
         if (plan.workload instanceof PlatformWorkload platform) {
             CatalogCommand command = platform.createCommand(index, unixMillis);
             plan.ledger.recordSubmission(
                     index,
                     createLabel(
-                            command instanceof CatalogCommand.Hold,
-                            command instanceof CatalogCommand.Purchase,
+                            isOriginal && command instanceof CatalogCommand.Hold,
+                            isOriginal && command instanceof CatalogCommand.Purchase,
                             !platform.isOnHotEvent(command)));
             client.submit(tag, idHigh, idLow, command);
         } else {
             plan.workload.loadRequest(index, request);
-            boolean isOriginal = originalIndex == index;
             plan.ledger.recordSubmission(
                     index,
                     createLabel(
@@ -246,6 +246,12 @@ public final class RegionLoad implements AutoCloseable {
             }
             if ((label & OUTSIDE_HOT_EVENT_LABEL) != 0 && Statuses.isExecuted(status)) {
                 getCounters().recordLatency(Subset.OUTSIDE_HOT_EVENT, latencyMicros);
+            }
+            if (plan.workload instanceof PlatformWorkload platform
+                    && platform.hasRetries()
+                    && platform.getOriginal(index) == index
+                    && Statuses.isExecuted(status)) {
+                getCounters().recordLatency(Subset.FIRST_ATTEMPTS, latencyMicros);
             }
             if (status == Status.OK && (label & HOLD_LABEL) != 0) {
                 getCounters().incrementCounter(Counter.SUCCESSFUL_HOLDS);

@@ -20,6 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param fastPathRatio from the replicas' counters, summed across restarts
  * @param latencyMs of the executed requests, rounded up by at most 0.1%
  * @param outsideHotEventLatencyMs only for the workload {@code platform}
+ * @param firstAttemptLatencyMs without the repeated request IDs; only if the workload {@code platform} has some
  * @param worstSecondP99Ms the highest p99 in the timeline
  * @param slowestAnswerMs the longest time to any final status, including refused and unknown
  * @param disturbanceEndSeconds the last row of the fault file, or the end of the overload
@@ -57,6 +58,7 @@ public record BenchReport(
         LatencySummary latencyMs,
         LatencySummary successfulHoldLatencyMs,
         @Nullable LatencySummary outsideHotEventLatencyMs,
+        @Nullable LatencySummary firstAttemptLatencyMs,
         double worstSecondP99Ms,
         double slowestAnswerMs,
         double slowestRefusalMs,

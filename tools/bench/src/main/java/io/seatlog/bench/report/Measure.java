@@ -13,6 +13,7 @@ public enum Measure {
     P99_MS,
     HOLD_P99_MS,
     OUTSIDE_HOT_EVENT_P99_MS,
+    FIRST_ATTEMPT_P99_MS,
     OTHER_REGIONS_P99_MS,
     WORST_SECOND_P99_MS,
     SLOWEST_ANSWER_MS,
@@ -70,6 +71,10 @@ public enum Measure {
                 report.outsideHotEventLatencyMs() == null
                         ? Double.NaN
                         : report.outsideHotEventLatencyMs().p99();
+            case FIRST_ATTEMPT_P99_MS ->
+                report.firstAttemptLatencyMs() == null
+                        ? Double.NaN
+                        : report.firstAttemptLatencyMs().p99();
             case OTHER_REGIONS_P99_MS ->
                 report.otherRegions() == null
                         ? Double.NaN

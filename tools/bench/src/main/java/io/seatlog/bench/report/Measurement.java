@@ -148,6 +148,9 @@ public final class Measurement implements AutoCloseable {
                 plan.workload() instanceof PlatformWorkload
                         ? summarizeSubset(RegionCounters.Subset.OUTSIDE_HOT_EVENT)
                         : null,
+                plan.workload() instanceof PlatformWorkload platform && platform.hasRetries()
+                        ? summarizeSubset(RegionCounters.Subset.FIRST_ATTEMPTS)
+                        : null,
                 timeline.stream().mapToDouble(TimelineSecond::p99Ms).max().orElse(0),
                 findLargestValue(Counter.SLOWEST_ANSWER_MICROS) / 1e3,
                 findLargestValue(Counter.SLOWEST_REFUSAL_MICROS) / 1e3,

@@ -64,6 +64,11 @@ public final class TextReport {
                     report.outsideHotEventLatencyMs().p99(),
                     report.successfulHoldLatencyMs().p99());
         }
+        if (report.firstAttemptLatencyMs() != null) {
+            output.appendText(
+                    "p99 without the repeated request IDs %.1f ms%n%n",
+                    report.firstAttemptLatencyMs().p99());
+        }
         output.appendPhases(report.phases());
         ReadReport reads = report.reads();
         if (reads != null) {

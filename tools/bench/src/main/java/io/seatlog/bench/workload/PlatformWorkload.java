@@ -23,6 +23,7 @@ public final class PlatformWorkload implements Workload {
     private final PlatformTraffic traffic;
     private final PlatformCarts carts;
     private final PlatformEventChanges eventChanges;
+    private final PlatformRetries retries;
     private final long seed;
     private final int regionCount;
     private final double regionRate;
@@ -49,6 +50,7 @@ public final class PlatformWorkload implements Workload {
         this.catalog = catalog;
         this.seed = Hashes.mixBits(seed);
         this.regionCount = regionCount;
+        retries = new PlatformRetries(traffic.retryPercent(), regionCount, this.seed);
         regionRate = rate / regionCount;
         warmupMicros = warmup.toNanos() / 1_000;
         durationMicros = warmupMicros + duration.toNanos() / 1_000;
@@ -78,6 +80,24 @@ public final class PlatformWorkload implements Workload {
 
     @Override
     public Arrivals openArrivals(int region) {
+        return retries.openArrivals(region, durationMicros, this::openOriginals);
+    }
+
+    public boolean hasRetries() {
+        return traffic.retryPercent() > 0;
+    }
+
+    @Override
+    public long getOriginal(long index) {
+        return retries.getOriginal(index);
+    }
+
+    @Override
+    public long getNextRepeat(long index) {
+        return retries.findRetry(index);
+    }
+
+    private Arrivals openOriginals(int region) {
         double gapMicros = 1e6 / regionRate;
         var schedule = new PoissonArrivals.Schedule(
                 micros -> micros < warmupMicros
@@ -102,13 +122,14 @@ public final class PlatformWorkload implements Workload {
     }
 
     public int getRegion(long index) {
-        return PoissonArrivals.getRegion(index, regionCount);
+        return retries.getRegion(index);
     }
 
     /** @param unixMillis the time in the request ID; it determines only a hold's {@code notAfterMs} */
     public CatalogCommand createCommand(long index, long unixMillis) {
-        int region = getRegion(index);
-        long sequence = PoissonArrivals.getSequence(index, regionCount);
+        long originalIndex = getOriginal(index);
+        int region = getRegion(originalIndex);
+        long sequence = PoissonArrivals.getSequence(originalIndex, regionCount);
         long period = sequence / PERIOD_COMMANDS;
         int position = (int) (sequence % PERIOD_COMMANDS);
         if (position < PERIOD_COMMANDS - 1) {

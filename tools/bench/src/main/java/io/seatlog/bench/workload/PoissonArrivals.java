@@ -51,6 +51,10 @@ final class PoissonArrivals implements Workload.Arrivals {
 
     @Override
     public long getIndex() {
+        return computeIndex(region, regionCount, sequence);
+    }
+
+    static long computeIndex(int region, int regionCount, long sequence) {
         return (((sequence >>> Workload.BLOCK_BITS) * regionCount + region) << Workload.BLOCK_BITS)
                 | (sequence & BLOCK_MASK);
     }

@@ -83,6 +83,7 @@ class RequirementTest {
                 new LatencySummary(0, 0, 210, 0, 0),
                 new LatencySummary(0, 0, 211, 0, 0),
                 new LatencySummary(0, 0, 212, 0, 0),
+                new LatencySummary(0, 0, 215, 0, 0),
                 213,
                 900,
                 150,
@@ -143,6 +144,7 @@ class RequirementTest {
             case P99_MS -> 210;
             case HOLD_P99_MS -> 211;
             case OUTSIDE_HOT_EVENT_P99_MS -> 212;
+            case FIRST_ATTEMPT_P99_MS -> 215;
             case WORST_SECOND_P99_MS -> 213;
             case OTHER_REGIONS_P99_MS -> 214;
             case SLOWEST_ANSWER_MS, SLOWEST_ANSWER_WITH_QUORUM_MS -> 900;

@@ -10,8 +10,14 @@ import io.seatlog.catalog.CatalogCommand.Hold;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlatformTrafficTest {
     private static final int EVENT_COUNT = 20;
@@ -21,7 +27,7 @@ class PlatformTrafficTest {
 
     @Test
     void peakMultipliesTheRateAfterTheWarmup() {
-        var traffic = new PlatformTraffic(false, 6, Duration.ofSeconds(1), Duration.ofSeconds(2), 0);
+        var traffic = new PlatformTraffic(false, 6, Duration.ofSeconds(1), Duration.ofSeconds(2), 0, 0);
         long[] countBySecond = new long[5];
         for (Workload.Arrivals arrivals = createWorkload(traffic).openArrivals(0); arrivals.advanceCursor(); ) {
             countBySecond[(int) (arrivals.getOffsetMicros() / 1_000_000)]++;
@@ -47,6 +53,46 @@ class PlatformTrafficTest {
         long meanCount = Arrays.stream(countByRank).sum() / EVENT_COUNT;
         assertThat(meanCount).isGreaterThan(500);
         assertThat(Arrays.stream(countByRank)).allMatch(count -> Math.abs(count - meanCount) < meanCount / 5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void retriesRepeatEarlierCommandsAndChangeNoOther(int regionCount) {
+        Duration duration = Duration.ofSeconds(40);
+        var steady = new PlatformWorkload(catalog, 1, RATE, Duration.ZERO, duration, regionCount);
+        var workload = new PlatformWorkload(
+                catalog, PlatformTraffic.STEADY.withRetries(3), 1, RATE, Duration.ZERO, duration, regionCount);
+        Map<Long, Long> offsetsByIndex = new HashMap<>();
+        for (int region = 0; region < regionCount; region++) {
+            for (Workload.Arrivals arrivals = steady.openArrivals(region); arrivals.advanceCursor(); ) {
+                offsetsByIndex.put(arrivals.getIndex(), arrivals.getOffsetMicros());
+            }
+        }
+        Set<Long> indexes = new HashSet<>();
+        int movedCount = 0;
+        for (int region = 0; region < regionCount; region++) {
+            long previousMicros = 0;
+            for (Workload.Arrivals arrivals = workload.openArrivals(region); arrivals.advanceCursor(); ) {
+                long index = arrivals.getIndex();
+                long original = workload.getOriginal(index);
+                assertThat(indexes.add(index)).isTrue();
+                assertThat(workload.getRegion(index)).isEqualTo(region);
+                assertThat(arrivals.getOffsetMicros()).isGreaterThanOrEqualTo(previousMicros);
+                previousMicros = arrivals.getOffsetMicros();
+                assertThat(arrivals.getOriginalOffsetMicros()).isEqualTo(offsetsByIndex.get(original));
+                if (original != index) {
+                    assertThat(previousMicros - arrivals.getOriginalOffsetMicros())
+                            .isBetween(250_000L, 4_000_000L);
+                    assertThat(workload.getNextRepeat(original)).isEqualTo(index);
+                    assertThat(workload.getNextRepeat(index)).isEqualTo(Workload.NO_INDEX);
+                    assertThat(workload.createCommand(index, 1)).isEqualTo(steady.createCommand(original, 1));
+                    movedCount += workload.getRegion(original) == region ? 0 : 1;
+                }
+            }
+        }
+        int retryCount = indexes.size() - offsetsByIndex.size();
+        assertThat(retryCount).isCloseTo(offsetsByIndex.size() * 3 / 100, withinPercentage(5));
+        assertThat(movedCount).isCloseTo(regionCount == 1 ? 0 : retryCount / 2, withinPercentage(10));
     }
 
     @Test
