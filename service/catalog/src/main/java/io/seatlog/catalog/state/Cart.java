@@ -41,6 +41,9 @@ final class Cart {
 
     int itemCount;
 
+    /** The {@link #countWideCharges} of the cart in {@link #slot}, as it was last loaded or stored. */
+    int storedWideChargeCount;
+
     /** Makes this a new cart without items. */
     void startCart(long newCartId, long newOwner, long nowMs, CartState newState) {
         slot = 0;
@@ -53,6 +56,7 @@ final class Cart {
         deadlineMs = 0;
         isCredited = false;
         itemCount = 0;
+        storedWideChargeCount = 0;
     }
 
     void startHold(long newCartId, long newOwner, long nowMs, long newDeadlineMs, long notAfterMs) {
@@ -87,6 +91,18 @@ final class Cart {
             }
         }
         return -1;
+    }
+
+    /** Returns a bound on the limit groups that this held cart is charged to, or 0 unless it can have several. */
+    int countWideCharges() {
+        if (itemCount == 1 || state != CartState.HELD || isCredited) {
+            return 0;
+        }
+        long count = items[0] & PackedItem.CHARGED;
+        for (int index = 1; index < itemCount; index++) {
+            count += items[index] & Math.min(PackedItem.CHARGED, PackedItem.getEventSlot(items[index] ^ items[index - 1]));
+        }
+        return count == 1 ? 0 : (int) Math.min(count, CatalogLimits.MAX_CART_EVENTS);
     }
 
     void raiseVersion() {

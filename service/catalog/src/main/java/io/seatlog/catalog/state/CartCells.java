@@ -112,6 +112,7 @@ final class CartCells {
         if (cart.itemCount > 1) {
             loadExtensions((int) page[offset + VERSION], cart);
         }
+        cart.storedWideChargeCount = cart.countWideCharges();
         return cart.cartId != 0;
     }
 
@@ -184,6 +185,7 @@ final class CartCells {
 
     void storeCredit(Cart cart) {
         cells.setLink(cart.slot, CREDIT, cart.isCredited ? 1 : 0);
+        cart.storedWideChargeCount = cart.countWideCharges();
     }
 
     /** Writes the items after the first, backwards, and returns the first extension's slot. */

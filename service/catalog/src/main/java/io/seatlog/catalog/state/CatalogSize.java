@@ -18,10 +18,12 @@ public record CatalogSize(long cartBytes, long eventBytes, long countBytes, long
     static CatalogSize measureTables(CatalogTables tables, List<Lane> lanes) {
         long holdCount = 0;
         long limitedHoldCount = 0;
+        long unindexedChargeCount = 0;
         long queueBytes = 0;
         for (Lane lane : lanes) {
             holdCount += lane.occupancy.holdCount;
             limitedHoldCount += lane.occupancy.limitedHoldCount;
+            unindexedChargeCount += lane.writer.heldCharges.unindexedChargeCount;
             queueBytes += lane.writer.removalQueue.countBytes();
         }
         long holdBytes = tables.events.getHoldBytes();
@@ -35,7 +37,7 @@ public record CatalogSize(long cartBytes, long eventBytes, long countBytes, long
                 tables.events.getAllocatedBytes(),
                 tables.counts.getAllocatedBytes(),
                 Math.max(0, HoldTable.MAX_BYTES_PER_HOLD * holdCount - holdBytes)
-                        + Math.max(0, HeldCharges.BYTES_PER_CHARGE * limitedHoldCount - chargeBytes)
+                        + Math.max(HeldCharges.BYTES_PER_CHARGE * unindexedChargeCount, HeldCharges.BYTES_PER_CHARGE * limitedHoldCount - chargeBytes)
                         + LimitCounts.MAX_BYTES_PER_COUNT * limitedHoldCount);
     }
 

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Counts and finds an owner's holds that count against a limit. It scans the carts of a typical owner, and keeps an index for
- * one with many, which affects only the cost. Each {@link Lane} has its own instance.
+ * one with many carts or charges, which affects only the cost. Each {@link Lane} has its own instance.
  */
 final class HeldCharges {
     private static final int MAX_SCANNED_CARTS = 4;
@@ -67,6 +67,12 @@ final class HeldCharges {
     private final LongAdder allocatedBytes;
     private final Cart storedCart = new Cart();
 
+    /**
+     * What this lane has added to the sum of {@link Cart#countWideCharges} over all carts outside an index. A later, small command can index
+     * those, also once they have expired, and has not reserved that memory.
+     */
+    long unindexedChargeCount;
+
     HeldCharges(CatalogTables tables) {
         events = tables.events;
         store = tables.carts.store;
@@ -84,7 +90,7 @@ final class HeldCharges {
         if (index != null) {
             return index.getSeatCount(groupSlot);
         }
-        if (hasManyCarts(owner)) {
+        if (hasManyCarts(owner) || countWideCharges(owner) > MAX_SCANNED_CARTS) {
             return keepIndex(owner).getSeatCount(groupSlot);
         }
         long[] seatCount = {0};
@@ -128,6 +134,7 @@ final class HeldCharges {
     private Index keepIndex(long owner) {
         Index index = buildIndex(owner);
         indexes.putValue(owner, index);
+        unindexedChargeCount -= countWideCharges(owner);
         allocatedBytes.add(BYTES_PER_INDEX + (long) BYTES_PER_CHARGE * index.charges.size());
         return index;
     }
@@ -164,7 +171,12 @@ final class HeldCharges {
     }
 
     private static boolean hasGroup(List<Charge> charges, int groupSlot) {
-        return !charges.isEmpty() && charges.stream().anyMatch(charge -> charge.groupSlot == groupSlot);
+        for (int index = 0; index < charges.size(); index++) {
+            if (charges.get(index).groupSlot == groupSlot) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private int getGroupSlot(Cart cart, int index) {
@@ -175,6 +187,7 @@ final class HeldCharges {
     void removeCart(Cart cart) {
         Index index = indexes.findValue(cart.owner);
         if (index == null) {
+            unindexedChargeCount -= cart.storedWideChargeCount;
             return;
         }
         store.loadCart(cart.slot, storedCart);
@@ -199,41 +212,36 @@ final class HeldCharges {
         if (index != null) {
             changeIndex(index, cart, 1);
         } else {
-            sampleOwner(cart);
+            unindexedChargeCount += cart.storedWideChargeCount;
+            if (isSampled(cart)) {
+ indexLargeOwner(cart.owner);
+}
         }
     }
 
-    /**
-     * For one held cart in {@link #SAMPLE_INTERVAL}, gives an owner with many the missing index of all of them. A cart with several
-     * charges is always checked: its own command has reserved them, and a later, small one has not.
-     */
-    void sampleOwner(Cart cart) {
-        boolean isSampled = CatalogKeys.hashId(cart.cartId + cart.slot) % SAMPLE_INTERVAL == 0;
-        boolean hasSeveralGroups = hasSeveralGroups(cart);
-        if ((isSampled || hasSeveralGroups)
-                && indexes.findValue(cart.owner) == null
-                && (hasManyCarts(cart.owner) || (hasSeveralGroups && countCharges(cart.owner) > MAX_SCANNED_CARTS))) {
-            keepIndex(cart.owner);
+    /** Like {@link #addCart}, but an index has all carts of its owner from the start. */
+    void restoreCart(Cart cart) {
+        unindexedChargeCount += cart.storedWideChargeCount;
+        if (isSampled(cart) || cart.storedWideChargeCount > 0) {
+            indexLargeOwner(cart.owner);
         }
     }
 
-    private boolean hasSeveralGroups(Cart cart) {
-        int firstSlot = 0;
-        for (int index = 0; index < cart.itemCount && cart.itemCount > 1; index++) {
-            int groupSlot = getGroupSlot(cart, index);
-            if (groupSlot != 0 && firstSlot != 0 && groupSlot != firstSlot) {
-                return true;
-            }
-            firstSlot = firstSlot == 0 ? groupSlot : firstSlot;
-        }
-        return false;
+    private static boolean isSampled(Cart cart) {
+        return CatalogKeys.hashId(cart.cartId + cart.slot) % SAMPLE_INTERVAL == 0;
     }
 
-    private int countCharges(long owner) {
+    private void indexLargeOwner(long owner) {
+        if (indexes.findValue(owner) == null && hasManyCarts(owner)) {
+            keepIndex(owner);
+        }
+    }
+
+    private int countWideCharges(long owner) {
         int[] chargeCount = {0};
         store.heldByOwner.visitCarts(owner, 0, slot -> {
             store.loadCart(slot, storedCart);
-            chargeCount[0] += listCharges(storedCart).size();
+            chargeCount[0] += storedCart.storedWideChargeCount;
             return true;
         });
         return chargeCount[0];

@@ -106,6 +106,7 @@ final class LaneWriter {
     /** For a restore. After a lane has failed, this still has slots of the old state. */
     void discardChanges() {
         ownSlots.clearSlots();
+        heldCharges.unindexedChargeCount = 0;
         Stream.of(changedCarts, changedEvents, changedDefinitions, changedCounts)
                 .forEach(LongStack::clearValues);
     }

@@ -46,7 +46,7 @@ final class TicketLimits {
         if (cart.isCredited) {
             raiseOwnerTime(cart);
         }
-        writer.heldCharges.sampleOwner(cart);
+        writer.heldCharges.restoreCart(cart);
     }
 
     void dropHold(Cart cart) {
