@@ -174,13 +174,14 @@ final class CartCells {
         return cart.deadlineMs << DEADLINE_SHIFT | (long) cart.itemCount << 4 | cart.state.ordinal();
     }
 
-    /** Like {@link #replaceCart} for a cart with one item, of which only the state, the deadline and the version have changed. */
+    /** Like {@link #replaceCart} for a cart of which only the state, the deadline and the version have changed. */
     void storeStatus(Cart cart) {
         long[] page = cells.getPage(cart.slot);
         int offset = cells.getOffset(cart.slot);
         page[offset + STATUS] = packStatus(cart);
-        page[offset + VERSION] = cart.version << Integer.SIZE;
+        page[offset + VERSION] = cart.version << Integer.SIZE | (page[offset + VERSION] & 0xFFFFFFFFL);
         cells.sealCell(cart.slot);
+        cart.storedWideChargeCount = cart.countWideCharges();
     }
 
     void storeCredit(Cart cart) {

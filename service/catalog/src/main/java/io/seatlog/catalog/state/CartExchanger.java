@@ -54,7 +54,7 @@ final class CartExchanger {
         if (oldCart.wasSold()) {
             moveCharges(oldCart, inactiveCount);
         }
-        moveBetweenEvents(named, oldCart);
+        moveBetweenEvents(oldCart);
         newCart.raiseVersion();
         writer.saveCart(newCart);
         return new CartResult(
@@ -216,18 +216,9 @@ final class CartExchanger {
         }
     }
 
-    private void moveBetweenEvents(NamedEvents named, Cart oldCart) {
-        for (int index = 0; index < named.getCount(); index++) {
-            Event event = named.getEventAt(index);
-            boolean wasInEvent = oldCart.findItem(event.getSlot()) >= 0;
-            boolean isInEvent = newCart.findItem(event.getSlot()) >= 0;
-            // A hold's entries name its seats.
-            if (wasInEvent && !(isInEvent && oldCart.wasSold())) {
-                occupancy.removeCart(event, oldCart);
-            }
-            if (isInEvent && !(wasInEvent && oldCart.wasSold())) {
-                occupancy.addCart(event, newCart);
-            }
-        }
+    private void moveBetweenEvents(Cart oldCart) {
+        // The new cart enters first, since an archived event of both no longer counts the old one.
+        occupancy.addCart(newCart);
+        occupancy.removeCart(oldCart);
     }
 }

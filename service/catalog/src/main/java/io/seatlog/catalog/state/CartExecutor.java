@@ -119,9 +119,7 @@ final class CartExecutor {
                 limits.chargeSale(cart.owner, cart.items[index], 1);
             }
             writer.saveCart(cart);
-            for (int index = 0; index < named.getCount(); index++) {
-                occupancy.addCart(named.getEventAt(index), cart);
-            }
+            occupancy.addCart(cart);
         }
         return failure;
     }
@@ -185,34 +183,26 @@ final class CartExecutor {
         occupancy.reclaimCart(cart);
         cart.state = CartState.RELEASED;
         cart.deadlineMs = 0;
-        saveChange();
+        saveStatus();
         writer.removalQueue.addCart(cart);
     }
 
     private void purchaseCart() {
+        occupancy.sellCart(cart);
         for (int index = 0; index < cart.itemCount; index++) {
-            Event event = tables.accessEvent(cart.items[index]);
-            event.getSeats().sellItem(cart.items[index]);
             limits.chargeSale(cart.owner, cart.items[index], 1);
-            if (cart.isFirstOfEvent(index)) {
-                occupancy.endHold(event, cart);
-            }
         }
         cart.state = CartState.SOLD;
         cart.deadlineMs = 0;
-        saveChange();
+        saveStatus();
     }
 
     private void extendCart(long deadlineMs) {
         if (deadlineMs > cart.deadlineMs) {
-            for (int index = 0; index < cart.itemCount; index++) {
-                if (cart.isFirstOfEvent(index)) {
-                    occupancy.extendHold(tables.accessEvent(cart.items[index]), cart, deadlineMs);
-                }
-            }
+            occupancy.extendHold(cart, deadlineMs);
             cart.deadlineMs = deadlineMs;
         }
-        saveChange();
+        saveStatus();
     }
 
     /** The cart keeps its items, so that a repeated refund finds it. */
@@ -227,7 +217,7 @@ final class CartExecutor {
             }
         }
         cart.state = CartState.REFUNDED;
-        saveChange();
+        saveStatus();
     }
 
     /** The buyer's count stays, and no later command on the cart has the buyer's key to lower it. */
@@ -270,5 +260,10 @@ final class CartExecutor {
     private void saveChange() {
         cart.raiseVersion();
         writer.saveCart(cart);
+    }
+
+    private void saveStatus() {
+        cart.raiseVersion();
+        writer.saveStatus(cart);
     }
 }

@@ -82,20 +82,37 @@ final class CartStore {
 
     /** Inserts a cart whose slot is 0, or replaces the one that was loaded. */
     void storeCart(Cart cart, FreeSlots slots) {
-        OwnerIndex index = getOwnerIndex(cart.state);
         if (cart.slot == 0) {
             cells.insertCart(cart, slots);
             cartsById.addEntry(CatalogKeys.hashId(cart.cartId), cart.slot);
+            addToOwner(cart);
         } else {
-            OwnerIndex oldIndex = getOwnerIndex(cells.verifyState(cart.slot));
-            long oldOwner = cells.peekOwner(cart.slot);
-            if (index == oldIndex && cart.owner == oldOwner) {
-                index = null;
-            } else if (oldIndex != null) {
-                oldIndex.removeCart(oldOwner, cart.cartId, cart.slot);
-            }
+            moveBetweenOwners(cart);
             cells.replaceCart(cart, slots);
         }
+    }
+
+    /** See {@link CartCells#storeStatus}. */
+    void storeStatus(Cart cart) {
+        moveBetweenOwners(cart);
+        cells.storeStatus(cart);
+    }
+
+    /** Precedes the writing of the cart's cell, whose key a treap needs only for later searches. */
+    private void moveBetweenOwners(Cart cart) {
+        OwnerIndex oldIndex = getOwnerIndex(cells.verifyState(cart.slot));
+        long oldOwner = cells.peekOwner(cart.slot);
+        if (oldIndex == getOwnerIndex(cart.state) && oldOwner == cart.owner) {
+            return;
+        }
+        if (oldIndex != null) {
+            oldIndex.removeCart(oldOwner, cart.cartId, cart.slot);
+        }
+        addToOwner(cart);
+    }
+
+    private void addToOwner(Cart cart) {
+        OwnerIndex index = getOwnerIndex(cart.state);
         if (index != null) {
             index.addCart(cart.owner, cart.cartId, cart.slot);
         }

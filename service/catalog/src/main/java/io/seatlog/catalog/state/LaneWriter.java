@@ -52,6 +52,16 @@ final class LaneWriter {
         changedCarts.pushValue(cart.slot);
     }
 
+    /** Like {@link #saveCart} for a stored cart, of which only the state, the deadline and the version have changed. */
+    void saveStatus(Cart cart) {
+        heldCharges.removeCart(cart);
+        tables.carts.store.storeStatus(cart);
+        if (cart.state == CartState.HELD) {
+            heldCharges.addCart(cart);
+        }
+        changedCarts.pushValue(cart.slot);
+    }
+
     /** Needs only the owner's key. */
     void creditCart(Cart cart) {
         heldCharges.removeCart(cart);

@@ -10,7 +10,7 @@ import java.util.List;
 final class Occupancy {
     private final CatalogTables tables;
     private final LaneWriter writer;
-    private final HoldRuns runs = new HoldRuns();
+    private final HoldRuns runs;
     private final long[] expiryBuffer = new long[ExpiredRuns.BUFFER_WORDS];
     private long newHoldCount;
 
@@ -22,6 +22,7 @@ final class Occupancy {
     Occupancy(CatalogTables tables, LaneWriter writer) {
         this.tables = tables;
         this.writer = writer;
+        runs = new HoldRuns(tables.events);
     }
 
     /** Raises the event's time, and frees the seats of the holds that have expired by then. */
@@ -65,58 +66,75 @@ final class Occupancy {
         tables.events.setHolds(expiry.event, expiry.remainingHolds);
     }
 
-    /** Frees all seats of a held cart that has not expired. */
+    /** Counts a cart in all its events, whose seats it has taken. */
+    void addCart(Cart cart) {
+        for (runs.startCart(cart); runs.findNextRun(cart); ) {
+            addRun(tables.accessEvent(runs.getRun()), cart);
+        }
+    }
+
+    private void addRun(Event event, Cart cart) {
+        int cartCount = runs.countCarts();
+        if (cart.state != CartState.HELD) {
+            event.addCartCounts(cartCount, 0);
+            return;
+        }
+        event.addCartCounts(cartCount, cartCount);
+        newHoldCount += cartCount;
+        countHolds(event, cartCount, 1);
+        tables.events.setHolds(
+                event,
+                HoldTable.addHold(
+                        event.holds, event.getSlot(), runs.createKey(cart), runs.createValue(cart.deadlineMs)));
+    }
+
+    /** Undoes {@link #addCart}. The caller frees the seats. */
+    void removeCart(Cart cart) {
+        for (runs.startCart(cart); runs.findNextRun(cart); ) {
+            Event event = tables.accessEvent(runs.getRun());
+            event.addCartCounts(-runs.countCarts(), 0);
+            if (cart.state == CartState.HELD) {
+                endRun(event, cart);
+            }
+        }
+    }
+
+    /** Removes a held cart that has not expired, and frees its seats. */
     void reclaimCart(Cart cart) {
-        for (int index = 0; index < cart.itemCount; index++) {
-            Event event = tables.accessEvent(cart.items[index]);
+        for (runs.startCart(cart); runs.findNextRun(cart); ) {
+            Event event = tables.accessEvent(runs.getRun());
             if (!event.isArchived()) {
-                event.getSeats().freeItem(cart.items[index], false);
-                if (cart.isFirstOfEvent(index)) {
-                    removeCart(event, cart);
-                }
+                event.getSeats().freeItem(runs.getRun(), false);
+                event.addCartCounts(-runs.countCarts(), 0);
+                endRun(event, cart);
             }
         }
     }
 
-    /** Counts a cart that has entered the event. */
-    void addCart(Event event, Cart cart) {
-        event.addCartCounts(1, 0);
-        if (cart.state == CartState.HELD) {
-            event.addCartCounts(0, 1);
-            newHoldCount++;
-            int runCount = 0;
-            for (runs.startCart(); runs.findNextRun(event, cart); runCount++) {
-                tables.events.setHolds(
-                        event,
-                        HoldTable.addHold(
-                                event.holds, event.getSlot(), runs.createKey(cart), runs.createValue(cart.deadlineMs)));
-            }
-            countHolds(event, 1, runCount);
+    /** Turns the seats of a held cart into sold ones. */
+    void sellCart(Cart cart) {
+        for (runs.startCart(cart); runs.findNextRun(cart); ) {
+            Event event = tables.accessEvent(runs.getRun());
+            event.getSeats().sellItem(runs.getRun());
+            endRun(event, cart);
         }
     }
 
-    void removeCart(Event event, Cart cart) {
-        event.addCartCounts(-1, 0);
-        if (cart.state == CartState.HELD) {
-            endHold(event, cart);
-        }
-    }
-
-    void endHold(Event event, Cart cart) {
-        event.addCartCounts(0, -1);
-        int runCount = 0;
-        for (runs.startCart(); runs.findNextRun(event, cart); runCount++) {
-            HoldTable.removeHold(event.holds, runs.createKey(cart), runs.createValue(cart.deadlineMs));
-        }
-        countHolds(event, -1, -runCount);
+    private void endRun(Event event, Cart cart) {
+        event.addCartCounts(0, -runs.countCarts());
+        countHolds(event, -runs.countCarts(), -1);
+        HoldTable.removeHold(event.holds, runs.createKey(cart), runs.createValue(cart.deadlineMs));
         tables.events.setHolds(event, HoldTable.shrinkTable(event.holds, event.getSlot()));
     }
 
     /** Precedes the change of the cart's own deadline. */
-    void extendHold(Event event, Cart cart, long deadlineMs) {
-        for (runs.startCart(); runs.findNextRun(event, cart); ) {
+    void extendHold(Cart cart, long deadlineMs) {
+        for (runs.startCart(cart); runs.findNextRun(cart); ) {
             HoldTable.replaceValue(
-                    event.holds, runs.createKey(cart), runs.createValue(cart.deadlineMs), runs.createValue(deadlineMs));
+                    tables.accessEvent(runs.getRun()).holds,
+                    runs.createKey(cart),
+                    runs.createValue(cart.deadlineMs),
+                    runs.createValue(deadlineMs));
         }
     }
 
@@ -141,18 +159,16 @@ final class Occupancy {
 
     private void countHolds(Event event, int cartDifference, int runDifference) {
         holdCount += runDifference;
-        limitedHoldCount += event.getGroupSlot() == 0 ? 0 : cartDifference;
+        limitedHoldCount += (long) Math.min(1, event.getGroupSlot()) * cartDifference;
     }
 
     /** Takes the seats of a restored held cart, in each event in which it has not expired. */
     void restoreHold(Cart cart) {
-        for (int index = 0; index < cart.itemCount; index++) {
-            Event event = tables.events.getItemEvent(cart.items[index]);
+        for (runs.startCart(cart); runs.findNextRun(cart); ) {
+            Event event = tables.events.getItemEvent(runs.getRun());
             if (!event.isArchived() && cart.deadlineMs > event.getTimeMs()) {
-                event.restoreItem(cart.items[index], false);
-                if (cart.isFirstOfEvent(index)) {
-                    addCart(event, cart);
-                }
+                event.restoreItem(runs.getRun(), false);
+                addRun(event, cart);
             }
         }
         // No command has paid for its removal.

@@ -94,7 +94,7 @@ final class SimpleCartExecutor {
         store.cartsById.addEntry(CatalogKeys.hashId(cart.cartId), cart.slot);
         store.heldByOwner.addCart(owner, cart.cartId, cart.slot);
         writer.markCart(cart.slot);
-        occupancy.addCart(event, cart);
+        occupancy.addCart(cart);
         writeResult(output, event, section, false);
         return true;
     }
@@ -116,18 +116,16 @@ final class SimpleCartExecutor {
         EventSeats seats = event.getSeats();
         int section = seats.layout.findSection(PackedItem.getOffset(item));
         if (operation == RELEASE) {
-            seats.changeItem(item, section, false, false);
-            occupancy.removeCart(event, cart);
+            occupancy.reclaimCart(cart);
             endHold(CartState.RELEASED);
             writer.removalQueue.addCart(cart);
         } else if (operation == PURCHASE) {
-            seats.sellItem(item, section);
             limits.chargeSale(cart.owner, item, 1);
-            occupancy.endHold(event, cart);
+            occupancy.sellCart(cart);
             endHold(CartState.SOLD);
             store.soldByOwner.addCart(cart.owner, cart.cartId, slot);
         } else if (operation == EXTEND) {
-            occupancy.extendHold(event, cart, Math.max(cart.deadlineMs, deadlineMs));
+            occupancy.extendHold(cart, Math.max(cart.deadlineMs, deadlineMs));
             cart.deadlineMs = Math.max(cart.deadlineMs, deadlineMs);
             saveStatus();
         }

@@ -55,7 +55,7 @@ class BoundedWorkTest extends CatalogDriver {
             unstoredCart.items[unstoredCart.itemCount++] = item;
             event.getSeats().changeItem(item, false, true);
         }
-        occupancy.addCart(event, unstoredCart);
+        occupancy.addCart(unstoredCart);
         assertThat(HoldTable.getSize(event.holds)).as("runs").isEqualTo(3);
         occupancy.advanceTime(event, nowMs + TTL_MS);
         assertThat(event.getSeats().isRangeFree(0, 0, 80)).isTrue();
@@ -138,7 +138,7 @@ class BoundedWorkTest extends CatalogDriver {
             cart.startHold(offset + 1, 1, nowMs, nowMs + TTL_MS, 0);
             cart.items[cart.itemCount++] = PackedItem.packItem(event.getSlot(), offset, 1, 0);
             event.getSeats().changeItem(cart.items[0], false, true);
-            occupancy.addCart(event, cart);
+            occupancy.addCart(cart);
         }
         occupancy.advanceTime(event, nowMs + TTL_MS);
         assertThat(CART_COUNT - HoldTable.getSize(event.holds)).isLessThan(CART_COUNT / 2);
