@@ -63,7 +63,7 @@ final class Allocator {
             if (isKept(keptItems, item)) {
                 continue;
             }
-            Event event = named.getEvent(request.getEventId(item));
+            Event event = named.getReferencedEvent(item);
             EventState state = event.getState(nowMs);
             if (state != EventState.OPEN && !(isImport && state == EventState.CLOSED)) {
                 return new Failure(
@@ -88,7 +88,7 @@ final class Allocator {
         int exceededGroup = limits.findExceededGroup(request.getOwner(), named.getTimeMs());
         for (int item = request.getItemStart(); exceededGroup != 0 && item < request.getReferenceCount(); item++) {
             if (!isKept(keptItems, item)
-                    && named.getEvent(request.getEventId(item)).getGroupSlot() == exceededGroup) {
+                    && named.getReferencedEvent(item).getGroupSlot() == exceededGroup) {
                 return blameItem(CatalogStatus.LIMIT_EXCEEDED, request, item);
             }
         }
@@ -144,7 +144,7 @@ final class Allocator {
     }
 
     private static long takeSeats(NamedEvents named, CartRequest request, int item, String channel, boolean isSold) {
-        Event event = named.getEvent(request.getEventId(item));
+        Event event = named.getReferencedEvent(item);
         EventSeats seats = event.getSeats();
         int section = request.getSection(item);
         int count = request.getSeatCount(item);

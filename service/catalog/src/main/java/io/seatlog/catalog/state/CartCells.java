@@ -1,5 +1,6 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.CartState;
 
 /** The memory of all carts: one cell each, and one more per seven items after the first. */
@@ -25,6 +26,10 @@ final class CartCells {
     private static final int KEEP_BITS = 20;
     private static final int DEADLINE_SHIFT = 16;
     private static final int EXTENSION_ITEMS = CellPool.CELL_WORDS - 1;
+
+    /** Enough for an item in each of the most events. It also ends a chain that another lane is changing. */
+    private static final int MAX_PREFETCHED_EXTENSIONS = countExtensions(CatalogLimits.MAX_CART_EVENTS);
+
     private static final CartState[] STATES = CartState.values();
 
     final CellPool cells;
@@ -257,17 +262,37 @@ final class CartCells {
         return extensions.loadWord((int) cells.loadWord(slot, VERSION), 0);
     }
 
-    /** Loads the cells of the next {@code cartCount} new carts. */
-    long loadFreeCells(FreeSlots freeSlots, int cartCount) {
-        int[] slots = new int[Math.min(cartCount, freeSlots.cells.getSize())];
-        for (int depth = 0; depth < slots.length; depth++) {
-            slots[depth] = (int) freeSlots.cells.peekValue(depth);
+    /** Loads the extensions of several carts, one link of all chains at a time. Needs the carts' cells. */
+    long loadExtensions(int[] cartSlots, int cartCount) {
+        int[] slots = new int[cartCount];
+        int count = 0;
+        for (int index = 0; index < cartCount; index++) {
+            slots[count] = (int) cells.loadWord(cartSlots[index], VERSION);
+            count += slots[count] != 0 ? 1 : 0;
         }
-        long sum = loadCells(slots, slots.length);
-        for (int depth = 0; depth < Math.min(cartCount / 8, freeSlots.extensions.getSize()); depth++) {
-            sum += extensions.loadWord((int) freeSlots.extensions.peekValue(depth), 0);
+        long sum = 0;
+        for (int depth = 0; count > 0 && depth < MAX_PREFETCHED_EXTENSIONS; depth++) {
+            int chainCount = count;
+            for (int index = 0; index < chainCount; index++) {
+                slots[index] = (int) (extensions.loadWord(slots[index], EXTENSION_ITEMS) >>> (Integer.SIZE + 1));
+            }
+            count = 0;
+            for (int index = 0; index < chainCount; index++) {
+                slots[count] = slots[index];
+                count += Math.min(1, slots[index]);
+            }
+            sum += count;
         }
         return sum;
+    }
+
+    /** Loads the cells of the next {@code cartCount} new carts. */
+    long loadFreeCells(FreeSlots freeSlots, int cartCount) {
+        return cells.loadFreeCells(freeSlots.cells, cartCount);
+    }
+
+    long loadFreeExtensions(FreeSlots freeSlots, int count) {
+        return extensions.loadFreeCells(freeSlots.extensions, count);
     }
 
     void releaseUnusedPages() {

@@ -176,7 +176,7 @@ final class CartExchanger {
         int seatCount = 0;
         Set<Long> eventIds = new HashSet<>();
         for (int item = request.getItemStart(); item < request.getReferenceCount(); item++) {
-            Event event = named.getEvent(request.getEventId(item));
+            Event event = named.getReferencedEvent(item);
             if (!event.isArchived() && newCart.findItem(event.getSlot()) >= 0) {
                 return Failures.blameItem(CatalogStatus.ALREADY_SCANNED, request, item);
             }

@@ -69,6 +69,7 @@ final class CartExecutor {
 
     /** Returns null if the result is the cart with its active items. */
     private @Nullable CatalogResult changeCart(CartRequest request, String channel, long ttlStartMs) {
+        named.prefetchItems(cart, request.getOperation() == CatalogOperation.PURCHASE);
         switch (request.getOperation()) {
             case RELEASE -> releaseCart();
             case PURCHASE -> purchaseCart();

@@ -20,6 +20,9 @@ final class CartRequest {
     /** The section of a reference that is no item. */
     static final int NO_SECTION = -1;
 
+    /** The cache misses of a wider cart overlap each other, so its own execution prefetches its events. */
+    static final int MAX_NARROW_REFERENCES = 4;
+
     /** The operation, the numbers of listed events and of references, and whether there is a channel. */
     private static final int SHAPE = 0;
 
@@ -158,6 +161,10 @@ final class CartRequest {
 
     static boolean isSimple(int operationOrdinal) {
         return (SIMPLE_OPERATIONS >>> operationOrdinal & 1) != 0;
+    }
+
+    boolean isWide() {
+        return getReferenceCount() > MAX_NARROW_REFERENCES;
     }
 
     boolean hasChannel() {

@@ -95,6 +95,19 @@ final class CellPool {
         return page == null ? 0 : page[getOffset(slot) + word];
     }
 
+    /** Loads the cells that the next {@code count} allocations return. */
+    long loadFreeCells(LongStack freeSlots, int count) {
+        int[] slots = new int[Math.min(count, freeSlots.getSize())];
+        for (int depth = 0; depth < slots.length; depth++) {
+            slots[depth] = (int) freeSlots.peekValue(depth);
+        }
+        long sum = 0;
+        for (int slot : slots) {
+            sum += loadWord(slot, 0);
+        }
+        return sum;
+    }
+
     /** Returns a cell whose links are 0. The caller must write its words and then call {@link #sealCell}. */
     int allocateCell(LongStack freeSlots) {
         if (freeSlots.isEmpty()) {

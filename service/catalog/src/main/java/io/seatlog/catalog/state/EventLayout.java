@@ -100,6 +100,14 @@ final class EventLayout {
         return row < getRowCount(section) ? Parity.decodeInt(rowStarts[getFirstListedRow(section) + row]) : end;
     }
 
+    /** Returns the offset after the last seat of the row that has {@code offset}. */
+    int findRowEnd(int section, int offset) {
+        int rowLength = getRowLength(section);
+        return rowLength > 0
+                ? Math.min(getStart(section + 1), offset + rowLength - (offset - getStart(section)) % rowLength)
+                : getRowStart(section, findRow(section, offset) + 1);
+    }
+
     int findRow(int section, int offset) {
         int rowLength = getRowLength(section);
         if (rowLength > 0) {

@@ -1,13 +1,12 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.catalog.CatalogKeys;
+
 /** Prefetches events and the part of their seats that commands will use, one level of references at a time. */
 final class EventPrefetcher {
     static final int CAPACITY = 2 * Prefetching.WINDOW_SIZE;
 
-    private static final int MAX_WORDS_PER_ITEM = 9;
-
     private final EventTable table;
-    private final LoadList loads = new LoadList(MAX_WORDS_PER_ITEM * CAPACITY);
     private final int[] eventSlots = new int[CAPACITY];
     private final int[] sections = new int[CAPACITY];
 
@@ -17,6 +16,9 @@ final class EventPrefetcher {
     private final boolean[] areSales = new boolean[CAPACITY];
     private final int[] cartHashes = new int[CAPACITY];
     private int count;
+
+    @SuppressWarnings("UnusedVariable") // This store keeps the loads alive.
+    private long sink;
 
     EventPrefetcher(EventTable table) {
         this.table = table;
@@ -39,29 +41,68 @@ final class EventPrefetcher {
 
     /** Returns a sum of the loaded words, which the caller must store. */
     long loadEvents() {
-        long sum = 0;
+        long sum = loadHeaders(eventSlots, count);
         for (int index = 0; index < count; index++) {
-            Event event = table.peekEvent(eventSlots[index]);
+            sum += loadItem(eventSlots[index], sections[index], positions[index], areSales[index], cartHashes[index]);
+        }
+        count = 0;
+        return sum;
+    }
+
+    /**
+     * Prefetches the events of one request, and the seats of its new items.
+     *
+     * @param slots by reference
+     */
+    void prefetchEvents(int[] slots, CartRequest request) {
+        int referenceCount = request.getReferenceCount();
+        for (int reference = 0; reference < referenceCount; reference++) {
+            if (slots[reference] == 0) {
+                return;
+            }
+        }
+        long sum = loadHeaders(slots, referenceCount);
+        int cartHash = CatalogKeys.hashId(request.getCartId());
+        for (int item = request.getItemStart(); item < referenceCount; item++) {
+            sum += loadItem(slots[item], request.getSection(item), request.getFirstSeat(item), false, cartHash);
+        }
+        sink = sum;
+    }
+
+    /** Needs the headers of the cart's events. */
+    void prefetchItems(Cart cart, boolean isSale) {
+        int cartHash = CatalogKeys.hashId(cart.cartId);
+        long sum = 0;
+        for (int index = 0; index < cart.itemCount; index++) {
+            long item = cart.items[index];
+            sum += loadItem(
+                    PackedItem.getEventSlot(item), CartRequest.NO_SECTION, PackedItem.getOffset(item), isSale, cartHash);
+        }
+        sink = sum;
+    }
+
+    private long loadHeaders(int[] slots, int slotCount) {
+        long sum = 0;
+        for (int index = 0; index < slotCount; index++) {
+            Event event = table.peekEvent(slots[index]);
             sum += event.getSlot() + event.getVersion() + event.namingNumber;
         }
-        for (int index = 0; index < count; index++) {
-            Event event = table.peekEvent(eventSlots[index]);
+        for (int index = 0; index < slotCount; index++) {
+            Event event = table.peekEvent(slots[index]);
             EventSeats seats = event.seats;
             sum += event.holds.length + (seats == null ? 0 : seats.loadFields());
         }
-        for (int index = 0; index < count; index++) {
-            EventSeats seats = table.peekEvent(eventSlots[index]).seats;
+        for (int index = 0; index < slotCount; index++) {
+            EventSeats seats = table.peekEvent(slots[index]).seats;
             sum += seats == null ? 0 : seats.loadHeaders();
         }
-        for (int index = 0; index < count; index++) {
-            Event event = table.peekEvent(eventSlots[index]);
-            EventSeats seats = event.seats;
-            HoldTable.listEntry(event.holds, cartHashes[index], loads);
-            if (seats != null) {
-                seats.listSeats(sections[index], positions[index], areSales[index], loads);
-            }
-        }
-        count = 0;
-        return sum + loads.loadWords();
+        return sum;
+    }
+
+    private long loadItem(int eventSlot, int section, int position, boolean isSale, int cartHash) {
+        Event event = table.peekEvent(eventSlot);
+        EventSeats seats = event.seats;
+        return HoldTable.loadEntry(event.holds, cartHash)
+                + (seats == null ? 0 : seats.loadSeats(section, position, isSale));
     }
 }

@@ -23,13 +23,17 @@ final class EventSeats {
     static final int MAX_SCANNED_SEATS = 2_048;
 
     private static final int SOLD_SHIFT = 24;
-    private static final int SEATS_PER_LINE = Prefetching.LINE_WORDS / 2 * Long.SIZE;
+    private static final int COUNT_MASK = (1 << SOLD_SHIFT) - 1;
+    private static final int FULL_WORDS_SHIFT = 2 * SOLD_SHIFT;
     private static final int OBJECT_BYTES = 200;
     private static final int TREE_OBJECT_BYTES = 128;
 
     final EventLayout layout;
 
-    /** The held count of each section, and above it the sold count. */
+    /**
+     * The held count of each section, above it the sold count, and above that a lower bound on the words of {@link #takenSeats} at the section's
+     * start that have no free seat of it.
+     */
     private final long[] counts;
 
     // Each is allocated at its first write; see SeatBitmap.
@@ -107,21 +111,15 @@ final class EventSeats {
         return (long) layout.getSectionCount() + counts.length + takenSeats.length;
     }
 
-    /** Lists up to 6 words; see {@link EventPrefetcher#addItem}. For the best available seats, those are the section's first lines. */
-    void listSeats(int section, int position, boolean isSale, LoadList loads) {
-        int clampedSection = Math.clamp(section, 0, counts.length - 1);
-        int offset = layout.getStart(clampedSection) + Math.max(0, position);
-        if (counts.length > Prefetching.LINE_WORDS) {
-            loads.addWord(counts, section == CartRequest.NO_SECTION ? layout.findSection(offset) : section);
+    /** For a prefetch; see {@link EventPrefetcher#addItem}. */
+    long loadSeats(int section, int position, boolean isSale) {
+        int offset = position;
+        if (section != CartRequest.NO_SECTION) {
+            int validSection = Math.min(section, counts.length - 1);
+            int searchStart = getSearchStart(validSection);
+            offset = position == Item.NO_SEAT ? searchStart : layout.getStart(validSection) + position;
         }
-        SeatBitmap.listSeat(takenSeats, offset, loads);
-        if (position == Item.NO_SEAT) {
-            for (int line = 1; line < 4; line++) {
-                SeatBitmap.listSeat(takenSeats, offset + line * SEATS_PER_LINE, loads);
-            }
-        } else if (isSale) {
-            SeatBitmap.listSeat(soldSeats, offset, loads);
-        }
+        return SeatBitmap.loadSeat(takenSeats, offset) + (isSale ? SeatBitmap.loadSeat(soldSeats, offset) : 0);
     }
 
     List<Channel> getChannels() {
@@ -168,21 +166,41 @@ final class EventSeats {
     }
 
     int getHeldCount(int section) {
-        return (int) Parity.getLong(counts, section) & ((1 << SOLD_SHIFT) - 1);
+        return (int) Parity.getLong(counts, section) & COUNT_MASK;
     }
 
     int getSoldCount(int section) {
-        return (int) (Parity.getLong(counts, section) >>> SOLD_SHIFT);
+        return (int) (Parity.getLong(counts, section) >>> SOLD_SHIFT) & COUNT_MASK;
     }
 
-    private void addCounts(int section, int heldDifference, int soldDifference) {
-        int heldCount = getHeldCount(section) + heldDifference;
-        int soldCount = getSoldCount(section) + soldDifference;
+    /** @param maxFullWords the new limit of the section's bound */
+    private void addCounts(int section, int heldDifference, int soldDifference, int maxFullWords) {
+        long word = Parity.getLong(counts, section);
+        int heldCount = ((int) word & COUNT_MASK) + heldDifference;
+        int soldCount = ((int) (word >>> SOLD_SHIFT) & COUNT_MASK) + soldDifference;
         if ((heldCount | soldCount) < 0) {
             throw new IllegalStateException(
                     "section " + section + " would have " + heldCount + " held and " + soldCount + " sold seats");
         }
-        Parity.setLong(counts, section, (long) soldCount << SOLD_SHIFT | heldCount);
+        long fullWords = Math.min((int) (word >>> FULL_WORDS_SHIFT), maxFullWords);
+        Parity.setLong(counts, section, fullWords << FULL_WORDS_SHIFT | (long) soldCount << SOLD_SHIFT | heldCount);
+    }
+
+    /** Returns an offset before which the section has no free seat. */
+    private int getSearchStart(int section) {
+        int start = layout.getStart(section);
+        int fullWords = (int) (Parity.getLong(counts, section) >>> FULL_WORDS_SHIFT);
+        return Math.max(start, (start & -Long.SIZE) + Long.SIZE * fullWords);
+    }
+
+    /** Like {@link #getSearchStart}, after raising the bound. Requires at most {@link #MAX_SCANNED_SEATS}. */
+    private int skipFullWords(int section, int end) {
+        int offset = getSearchStart(section);
+        while (offset < end && ~getTakenWord(offset >>> 6) >>> offset == 0) {
+            offset = (offset | 63) + 1;
+            Parity.addLong(counts, section, 1L << FULL_WORDS_SHIFT);
+        }
+        return offset;
     }
 
     int countFreeGeneral(int pool, int section) {
@@ -280,7 +298,7 @@ final class EventSeats {
         int start = layout.getStart(section);
         int end = layout.getStart(section + 1);
         if (end - start <= MAX_SCANNED_SEATS) {
-            return findRun(pool, section, start, end, count);
+            return findRun(pool, section, skipFullWords(section, end), end, count);
         }
         // A search would visit each of up to a million short rows.
         return layout.hasOnlyShorterRows(section, count) ? -1 : findRunByBounds(pool, section, count);
@@ -299,8 +317,7 @@ final class EventSeats {
     }
 
     private int findRunEndInRow(int pool, int section, int start, int maxCount) {
-        int rowEnd = layout.getRowStart(section, layout.findRow(section, start) + 1);
-        return findRunEnd(pool, start, Math.min(rowEnd, start + maxCount));
+        return findRunEnd(pool, start, Math.min(layout.findRowEnd(section, start), start + maxCount));
     }
 
     private int findRunByBounds(int pool, int section, int count) {
@@ -385,7 +402,8 @@ final class EventSeats {
         int offset = PackedItem.getOffset(item);
         int count = PackedItem.getCount(item);
         int difference = isTaken ? count : -count;
-        addCounts(section, isSold ? 0 : difference, isSold ? difference : 0);
+        int maxFullWords = isTaken ? Integer.MAX_VALUE : (offset >>> 6) - (layout.getStart(section) >>> 6);
+        addCounts(section, isSold ? 0 : difference, isSold ? difference : 0, maxFullWords);
         if (layout.isGeneral(section)) {
             changeGeneralPool(PackedItem.getPool(item), section, difference);
             return;
@@ -426,7 +444,7 @@ final class EventSeats {
     void sellItem(long item, int section) {
         int offset = PackedItem.getOffset(item);
         int count = PackedItem.getCount(item);
-        addCounts(section, -count, count);
+        addCounts(section, -count, count, Integer.MAX_VALUE);
         if (!layout.isGeneral(section)) {
             changeSoldSeats(offset, count, true);
         }

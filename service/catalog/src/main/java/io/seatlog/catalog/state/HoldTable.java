@@ -310,25 +310,21 @@ final class HoldTable {
         return nextMs;
     }
 
-    /** Lists 3 words. A probe often continues in the next line. */
-    static void listEntry(long[] table, int cartHash, LoadList loads) {
+    /** For a prefetch. A probe often continues in the next line. */
+    static long loadEntry(long[] table, int cartHash) {
+        int mask = getCapacity(table) - 1;
         int treeEnd = getTreeEnd(table);
-        int position = cartHash & (getCapacity(table) - 1);
-        loads.addWord(table, treeEnd / 2 + (position >>> BLOCK_SHIFT));
-        loads.addWord(table, treeEnd + 2 * position);
-        loads.addWord(table, treeEnd + 2 * position + Prefetching.LINE_WORDS / 2);
+        return mask < 0
+                ? 0
+                : table[treeEnd / 2 + ((cartHash & mask) >>> BLOCK_SHIFT)]
+                        + table[treeEnd + 2 * (cartHash & mask)]
+                        + table[treeEnd + 2 * ((cartHash + 2) & mask)];
     }
 
-    /** Like {@link #listEntry} for many holds of one event, and loads at once. */
     static long loadEntries(long[] table, int[] cartHashes, int count) {
-        int treeEnd = getTreeEnd(table);
-        int mask = getCapacity(table) - 1;
         long sum = 0;
-        for (int index = 0; index < count && mask > 0; index++) {
-            int hash = cartHashes[index];
-            sum += table[treeEnd / 2 + ((hash & mask) >>> BLOCK_SHIFT)]
-                    + table[treeEnd + 2 * (hash & mask)]
-                    + table[treeEnd + 2 * ((hash + 2) & mask)];
+        for (int index = 0; index < count; index++) {
+            sum += loadEntry(table, cartHashes[index]);
         }
         return sum;
     }

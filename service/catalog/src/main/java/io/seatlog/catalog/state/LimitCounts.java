@@ -76,6 +76,16 @@ final class LimitCounts implements RecordTable {
         return sum;
     }
 
+    /** Like {@link #loadEntries} for one owner. */
+    long loadOwnerEntries(long owner, int[] groupSlots, int count) {
+        long[] segment = segments[getSegmentIndex(owner)];
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += segment[computeHome(segment, CatalogKeys.hashId(owner), groupSlots[index])];
+        }
+        return sum;
+    }
+
     /** The caller must also call {@link #markCount}. */
     void addBoughtSeats(long owner, int groupSlot, int difference) {
         if (!groups.isRetired(groupSlot)) {

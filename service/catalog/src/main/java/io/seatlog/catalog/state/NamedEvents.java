@@ -16,6 +16,11 @@ final class NamedEvents {
 
     private int count;
 
+    /** By the reference of the last request, or 0 for an unknown event. */
+    private final int[] referenceSlots = new int[CatalogLimits.MAX_CART_EVENTS + CatalogLimits.MAX_CART_SEATS];
+
+    private final EventPrefetcher prefetcher;
+
     /** No other lane has the same. */
     private long namingNumber;
 
@@ -26,6 +31,7 @@ final class NamedEvents {
         namingNumber = laneIndex;
         this.table = table;
         this.occupancy = occupancy;
+        prefetcher = new EventPrefetcher(table);
     }
 
     void startCommand(long timestampMs) {
@@ -35,22 +41,36 @@ final class NamedEvents {
         firstUnknownId = 0;
     }
 
-    private void addEvent(long eventId) {
-        Event event = table.findEvent(eventId);
-        if (event == null) {
-            firstUnknownId = firstUnknownId == 0 ? eventId : firstUnknownId;
-        } else if (!containsEvent(event)) {
+    void addEvents(CartRequest request) {
+        int referenceCount = request.getReferenceCount();
+        for (int reference = 0; reference < referenceCount; reference++) {
+            referenceSlots[reference] = table.findSlot(request.getEventId(reference));
+        }
+        if (request.isWide()) {
+            prefetcher.prefetchEvents(referenceSlots, request);
+        }
+        for (int reference = 0; reference < referenceCount; reference++) {
+            if (referenceSlots[reference] != 0) {
+                addEvent(table.getEvent(referenceSlots[reference]));
+            } else if (firstUnknownId == 0) {
+                firstUnknownId = request.getEventId(reference);
+            }
+        }
+    }
+
+    private void addEvent(Event event) {
+        if (!containsEvent(event)) {
             event.namingNumber = namingNumber;
             slots[count++] = event.getSlot();
             timeMs = Math.max(timeMs, event.getTimeMs());
         }
     }
 
-    void addEvents(CartRequest request) {
-        int reference = 0;
-        do {
-            addEvent(request.getEventId(reference));
-        } while (++reference < request.getReferenceCount());
+    /** Prefetches the seats of a stored cart, whose events the command names. */
+    void prefetchItems(Cart cart, boolean isSale) {
+        if (cart.itemCount > CartRequest.MAX_NARROW_REFERENCES) {
+            prefetcher.prefetchItems(cart, isSale);
+        }
     }
 
     /** Brings all events to the effective time, after raising that to {@code minTimeMs}. */
@@ -96,6 +116,11 @@ final class NamedEvents {
 
     Event getEventAt(int index) {
         return table.peekEvent(slots[index]);
+    }
+
+    /** Requires that the request of the last {@link #addEvents} has no unknown event. */
+    Event getReferencedEvent(int reference) {
+        return table.peekEvent(referenceSlots[reference]);
     }
 
     Event getEvent(long eventId) {

@@ -35,6 +35,9 @@ final class Prefetcher {
     private final int[] storedCarts = new int[CAPACITY];
 
     private int storedCount;
+
+    /** Those of the new carts. */
+    private int extensionCount;
     private final int[] soldOwnerHashes = new int[CAPACITY];
     private int soldCount;
     private final int[] cellSlots = new int[3 * CAPACITY + 1];
@@ -83,9 +86,9 @@ final class Prefetcher {
         prefetchRequests();
     }
 
-    /** Leaves out the last references of a large cart. */
+    /** Leaves out the events of a wide cart. */
     private void addRequest(CartRequest request) {
-        if (busyCount + coldCount > CAPACITY - 4) {
+        if (Math.max(cartCount, busyCount + coldCount) > CAPACITY - CartRequest.MAX_NARROW_REFERENCES) {
             prefetchRequests();
         }
         int cartIndex = cartCount++;
@@ -100,6 +103,11 @@ final class Prefetcher {
         storedCount += ~CREATING >>> ordinal & 1;
         soldOwnerHashes[soldCount] = ownerHash;
         soldCount += sellingFlag;
+        if (request.isWide()) {
+            extensionCount += (CREATING >>> ordinal & 1) * CartCells.countExtensions(request.getReferenceCount());
+            return;
+        }
+        extensionCount += (CREATING >>> ordinal & 1) * Math.min(1, request.getReferenceCount() - 1);
         int reference = 0;
         do {
             if (request.getEventId(reference) == busyEventId) {
@@ -112,7 +120,7 @@ final class Prefetcher {
                 sellingFlags[coldCount] = sellingFlag;
                 cartIndexes[coldCount++] = cartIndex;
             }
-        } while (++reference < request.getReferenceCount() && busyCount + coldCount < CAPACITY);
+        } while (++reference < request.getReferenceCount());
     }
 
     /** Only new items and sales need a count. */
@@ -123,7 +131,7 @@ final class Prefetcher {
     }
 
     private void prefetchRequests() {
-        sink = loadRoots() + loadCells() + loadEvents() + loadCounts();
+        sink = loadRoots() + loadCells() + store.cells.loadExtensions(cartSlots, cartCount) + loadEvents() + loadCounts();
         if (coldCount > 3 * busyCount) {
             busyEventId = eventIds[coldCount / 2];
         }
@@ -131,6 +139,7 @@ final class Prefetcher {
         busyGroupSlot = busySlot == 0 ? 0 : tables.events.peekEvent(busySlot).getGroupSlot();
         cartCount = 0;
         storedCount = 0;
+        extensionCount = 0;
         soldCount = 0;
         busyCount = 0;
         coldCount = 0;
@@ -142,7 +151,8 @@ final class Prefetcher {
                 + store.soldByOwner.loadBuckets(soldOwnerHashes, soldCount)
                 + tables.ownerTimes.loadGroups(ownerHashes, cartCount)
                 + tables.chargeIndexes.loadGroups(ownerHashes, cartCount)
-                + store.cells.loadFreeCells(writer.getFreeSlots(), cartCount - storedCount);
+                + store.cells.loadFreeCells(writer.getFreeSlots(), cartCount - storedCount)
+ + store.cells.loadFreeExtensions(writer.getFreeSlots(), extensionCount);
         for (int index = 0; index < coldCount; index++) {
             sum += tables.events.loadSlot(eventIds[index]);
         }
@@ -194,12 +204,9 @@ final class Prefetcher {
         for (int index = 0; index < coldCount; index++) {
             eventSlots[index] = tables.events.findSlot(eventIds[index]);
         }
-        long sum = 0;
         for (int index = 0; index < coldCount; index++) {
             int slot = cartSlots[cartIndexes[index]];
             int storedOffset = PackedItem.getOffset(store.cells.loadFirstItem(slot));
-            // A cart with several events has a cold one.
-            sum += store.cells.loadExtension(slot);
             eventPrefetcher.addItem(
                     eventSlots[index],
                     sections[index],
@@ -207,7 +214,7 @@ final class Prefetcher {
                     sellingFlags[index] != 0,
                     cartHashes[cartIndexes[index]]);
         }
-        return sum + eventPrefetcher.loadEvents();
+        return eventPrefetcher.loadEvents();
     }
 
     private long loadCounts() {

@@ -66,7 +66,7 @@ final class SeatBitmap {
         return true;
     }
 
-    static void listSeat(long[] bitmap, int offset, LoadList loads) {
-        loads.addWord(bitmap, 2 * (offset >>> 6));
+    static long loadSeat(long[] bitmap, int offset) {
+        return Prefetching.loadWord(bitmap, 2 * (offset >>> 6));
     }
 }

@@ -15,6 +15,7 @@ final class TicketLimits {
     private final CatalogTables tables;
     private final LaneWriter writer;
     private final Cart otherCart = new Cart();
+    private final Prefetching prefetching = new Prefetching();
 
     // The net demand of the current command, per group.
     private int[] groupSlots = new int[4];
@@ -84,6 +85,9 @@ final class TicketLimits {
 
     /** Returns the first group whose limit the demand would exceed, or 0. Changes no record. */
     int findExceededGroup(long owner, long nowMs) {
+        if (groupCount > 1) {
+            prefetching.consumeSum(tables.counts.loadOwnerEntries(owner, groupSlots, groupCount));
+        }
         for (int index = 0; index < groupCount; index++) {
             int excess = computeExcess(owner, index);
             if (excess > 0) {
