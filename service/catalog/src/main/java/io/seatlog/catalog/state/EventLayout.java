@@ -11,11 +11,12 @@ final class EventLayout {
     private static final int OFFSET_BITS = 24;
     private static final int ROW_LENGTH_BITS = 20;
     private static final int LISTED_ROW_SHIFT = OFFSET_BITS + ROW_LENGTH_BITS;
+    private static final int LISTED_ROW_BITS = 16;
+    private static final long IS_GENERAL = 1L << (LISTED_ROW_SHIFT + LISTED_ROW_BITS);
     private static final int[] NO_ROWS = {};
 
     /**
-     * Per section, and once more for the end: its first offset, its row length, and its first index in {@link #rowStarts}.
-     * General admission has neither a row length nor listed rows.
+     * Per section, and once more for the end: its first offset, its row length, its first index in {@link #rowStarts}, and a flag for general admission.
      */
     private final long[] sections;
 
@@ -34,7 +35,7 @@ final class EventLayout {
         int rowIndex = 0;
         for (int index = 0; index < definitions.size(); index++) {
             Section section = definitions.get(index);
-            setSection(index, offset, section.rowLength(), rowIndex);
+            setSection(index, offset, section.rowLength(), rowIndex, section.kind() == SectionKind.GENERAL);
             int rowStart = offset;
             for (int rowLength : section.rowLengths()) {
                 rowStarts[rowIndex++] = Parity.encodeInt(rowStart);
@@ -42,12 +43,12 @@ final class EventLayout {
             }
             offset += section.capacity();
         }
-        setSection(definitions.size(), offset, 0, rowIndex);
+        setSection(definitions.size(), offset, 0, rowIndex, false);
         inverseCapacity = Math.ceilDiv(1L << Integer.SIZE, getCapacity(0));
     }
 
-    private void setSection(int section, int offset, long rowLength, long rowIndex) {
-        Parity.setLong(sections, section, rowIndex << LISTED_ROW_SHIFT | rowLength << OFFSET_BITS | offset);
+    private void setSection(int section, int offset, long rowLength, long rowIndex, boolean isGeneral) {
+        Parity.setLong(sections, section, (isGeneral ? IS_GENERAL : 0) | rowIndex << LISTED_ROW_SHIFT | rowLength << OFFSET_BITS | offset);
     }
 
     int getSectionCount() {
@@ -71,11 +72,11 @@ final class EventLayout {
     }
 
     private int getFirstListedRow(int section) {
-        return (int) (Parity.getLong(sections, section) >>> LISTED_ROW_SHIFT);
+        return (int) (Parity.getLong(sections, section) >>> LISTED_ROW_SHIFT) & ((1 << LISTED_ROW_BITS) - 1);
     }
 
     boolean isGeneral(int section) {
-        return getRowLength(section) == 0 && getFirstListedRow(section) == getFirstListedRow(section + 1);
+        return (Parity.getLong(sections, section) & IS_GENERAL) != 0;
     }
 
     /** Returns false for listed rows. */
@@ -122,15 +123,19 @@ final class EventLayout {
 
     /** See {@link Item#firstSeat}. */
     int getSeatNumber(int section, int offset) {
-        return isGeneral(section) ? Item.NO_SEAT : offset - getStart(section);
+        int generalMask = -(int) (Parity.getLong(sections, section) >>> Long.numberOfTrailingZeros(IS_GENERAL));
+        return (offset - getStart(section)) | (Item.NO_SEAT & generalMask);
     }
 
     int findSection(int offset) {
         int section = Math.min((int) ((offset * inverseCapacity) >>> Integer.SIZE), getSectionCount() - 1);
-        if (getStart(section) <= offset && offset < getStart(section + 1)) {
-            return section;
-        }
-        section = 0;
+        // The section after a shorter one.
+        section += (getStart(section + 1) - offset - 1) >>> 31;
+        return section < getSectionCount() && getStart(section) <= offset && offset < getStart(section + 1) ? section : searchSection(offset);
+    }
+
+    private int searchSection(int offset) {
+        int section = 0;
         for (int count = getSectionCount(); count > 1; count -= count / 2) {
             section += (count / 2) & ((getStart(section + count / 2) - offset - 1) >> 31);
         }

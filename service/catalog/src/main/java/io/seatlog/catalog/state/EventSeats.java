@@ -272,18 +272,12 @@ final class EventSeats {
         return end;
     }
 
-    /** Returns the first offset from {@code start} with {@code count} free seats or free seats to the end of its word, or {@code end}. */
-    private int findRunStart(int pool, int start, int end, int count) {
+    /** Returns the first free offset from {@code start}, or {@code end}. */
+    private int findRunStart(int pool, int start, int end) {
         for (int offset = start; offset < end; offset = (offset | 63) + 1) {
-            long unavailable = getUnavailableWord(pool, offset >>> 6);
-            if (unavailable != -1L) {
-                // Checks up to 4 seats without a branch; the caller checks the others.
-                unavailable |= unavailable >>> Math.min(1, count - 1);
-                unavailable |= unavailable >>> Math.clamp(count - 2, 0, 2);
-                long matches = ~unavailable >>> offset;
-                if (matches != 0) {
-                    return Math.min(end, offset + Long.numberOfTrailingZeros(matches));
-                }
+            long matches = ~getUnavailableWord(pool, offset >>> 6) >>> offset;
+            if (matches != 0) {
+                return Math.min(end, offset + Long.numberOfTrailingZeros(matches));
             }
         }
         return end;
@@ -306,8 +300,24 @@ final class EventSeats {
 
     /** Like {@link #findBestRun}, for the runs that begin from {@code start} and before {@code end}. */
     private int findRun(int pool, int section, int start, int end, int count) {
-        while ((start = findRunStart(pool, start, end, count)) < end) {
-            int runEnd = findRunEndInRow(pool, section, start, count);
+        while (start < end) {
+            // Checks up to 4 seats within the word without a branch.
+            long unavailable = getUnavailableWord(pool, start >>> 6);
+            unavailable |= unavailable >>> Math.min(1, count - 1);
+            unavailable |= unavailable >>> Math.min(2, Math.max(0, count - 2));
+            long matches = ~unavailable >>> start;
+            if (matches == 0) {
+                start = (start | 63) + 1;
+                continue;
+            }
+            start += Long.numberOfTrailingZeros(matches);
+            if (start >= end) {
+                break;
+            }
+            int runEnd = Math.min(layout.findRowEnd(section, start), start + count);
+            if (count > 4 || (start & 63) + count > Long.SIZE) {
+                runEnd = findRunEnd(pool, start, runEnd);
+            }
             if (runEnd - start == count) {
                 return start;
             }
@@ -334,7 +344,7 @@ final class EventSeats {
                 return offset;
             }
             int longestRun = 0;
-            while (longestRun < count - 1 && (start = findRunStart(pool, start, end, 1)) < end) {
+            while (longestRun < count - 1 && (start = findRunStart(pool, start, end)) < end) {
                 int runEnd = findRunEndInRow(pool, section, start, count);
                 longestRun = Math.max(longestRun, runEnd - start);
                 start = runEnd;

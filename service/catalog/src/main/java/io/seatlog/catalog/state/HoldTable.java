@@ -98,19 +98,29 @@ final class HoldTable {
         return (value & IS_FIRST_RUN) != 0;
     }
 
+    /** A damaged entry equals no encoded one, so only a failed search verifies any. */
     private static int findEntry(long[] table, long key, long value) {
         int mask = getCapacity(table) - 1;
         int treeEnd = getTreeEnd(table);
+        long encodedKey = Parity.encodeLong(key);
+        long encodedValue = Parity.encodeLong(value);
         for (int position = getHash(key) & mask; ; position = (position + 1) & mask) {
-            long storedKey = Parity.getLong(table, treeEnd + 2 * position);
-            if (storedKey == key && Parity.getLong(table, treeEnd + 2 * position + 1) == value) {
+            long storedKey = table[treeEnd + 2 * position];
+            if (storedKey == encodedKey && table[treeEnd + 2 * position + 1] == encodedValue) {
                 return position;
             }
             if (storedKey == 0) {
-                throw new IllegalStateException("the seats from offset " + PackedItem.getOffset(getRun(key, value))
-                        + " with the deadline " + getDeadlineMs(value) + " are not among the holds of their event");
+                throw describeAbsence(table, key, value);
             }
         }
+    }
+
+    private static IllegalStateException describeAbsence(long[] table, long key, long value) {
+        for (long word : table) {
+            var _ = Parity.decodeLong(word);
+        }
+        return new IllegalStateException("the seats from offset " + PackedItem.getOffset(getRun(key, value))
+                + " with the deadline " + getDeadlineMs(value) + " are not among the holds of their event");
     }
 
     /** Returns {@code table}, or a larger one. */

@@ -76,16 +76,25 @@ final class NamedEvents {
     /** Brings all events to the effective time, after raising that to {@code minTimeMs}. */
     void advanceTime(long minTimeMs) {
         timeMs = Math.max(timeMs, minTimeMs);
-        if (count > 1 && estimateExpiredHolds() >= MIN_PARALLEL_HOLDS) {
+        boolean mayBeParallel = count > 1;
+        for (int index = 0; index < count; index++) {
+            Event event = getEventAt(index);
+            if (mayBeParallel && HoldTable.estimateExpiredEntries(event.holds, timeMs) > 0) {
+                mayBeParallel = false;
+                reclaimMassExpiry();
+            }
+            occupancy.advanceTime(event, timeMs);
+        }
+    }
+
+    private void reclaimMassExpiry() {
+        if (estimateExpiredHolds() >= MIN_PARALLEL_HOLDS) {
             occupancy.reclaimInParallel(
                     IntStream.range(0, count)
                             .mapToObj(this::getEventAt)
                             .filter(event -> HoldTable.mayHaveExpired(event.holds, timeMs))
                             .toList(),
                     timeMs);
-        }
-        for (int index = 0; index < count; index++) {
-            occupancy.advanceTime(getEventAt(index), timeMs);
         }
     }
 

@@ -45,15 +45,23 @@ final class SeatBitmap {
     /** Changes the bits of a range, and asserts that each had the other value: no seat is taken or freed twice. */
     static void changeRange(long[] bitmap, int start, int count, boolean value) {
         int end = start + count;
-        for (int wordIndex = start >>> 6; wordIndex <= (end - 1) >>> 6; wordIndex++) {
-            long mask = computeMask(wordIndex, start, end);
-            long word = getWord(bitmap, wordIndex);
+        for (int offset = start; ; offset = (offset | 63) + 1) {
+            int length = Math.min(end - offset, Long.SIZE - (offset & 63));
+            long mask = -1L >>> -length << offset;
+            long word = getWord(bitmap, offset >>> 6);
             if ((word & mask) != (value ? 0 : mask)) {
-                throw new IllegalStateException(
-                        "one of " + count + " seats from offset " + start + " has the bit " + value + " already");
+                throw describeRepetition(start, count, value);
             }
-            setWord(bitmap, wordIndex, word ^ mask);
+            setWord(bitmap, offset >>> 6, word ^ mask);
+            if (offset + length == end) {
+                return;
+            }
         }
+    }
+
+    private static IllegalStateException describeRepetition(int start, int count, boolean value) {
+        return new IllegalStateException(
+                "one of " + count + " seats from offset " + start + " has the bit " + value + " already");
     }
 
     static boolean isRangeSet(long[] bitmap, int start, int count) {
