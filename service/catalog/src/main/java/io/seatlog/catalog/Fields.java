@@ -72,9 +72,17 @@ final class Fields {
 
     static void writeItem(ByteWriter output, long event, int section, int firstSeat, int count) {
         output.writeVarint(event);
-        output.writeVarint(section);
-        output.writeVarint(firstSeat + 1L);
-        output.writeVarint(count);
+        int seatField = firstSeat + 1;
+        if ((section | count | seatField >>> 7) >>> 7 != 0) {
+            output.writeVarint(section);
+            output.writeVarint(firstSeat + 1L);
+            output.writeVarint(count);
+            return;
+        }
+        // The same three varints in one write, without a branch on the seat's length.
+        int secondByteCount = Math.min(1, seatField >>> 7);
+        int seatBytes = ((seatField & 0x7F) | secondByteCount << 7) << (Byte.SIZE * secondByteCount) | seatField >>> 7;
+        output.writeUnsigned((section << (Byte.SIZE + Byte.SIZE * secondByteCount) | seatBytes) << Byte.SIZE | count, 3 + secondByteCount);
     }
 
     static List<Item> readItems(ByteReader input) {

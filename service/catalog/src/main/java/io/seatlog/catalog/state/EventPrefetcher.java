@@ -43,7 +43,10 @@ final class EventPrefetcher {
     long loadEvents() {
         long sum = loadHeaders(eventSlots, count);
         for (int index = 0; index < count; index++) {
-            sum += loadItem(eventSlots[index], sections[index], positions[index], areSales[index], cartHashes[index]);
+            sum += HoldTable.loadEntry(table.peekEvent(eventSlots[index]).holds, cartHashes[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += loadSeats(eventSlots[index], sections[index], positions[index], areSales[index]);
         }
         count = 0;
         return sum;
@@ -63,20 +66,21 @@ final class EventPrefetcher {
         }
         long sum = loadHeaders(slots, referenceCount);
         int cartHash = CatalogKeys.hashId(request.getCartId());
+        for (int reference = 0; reference < referenceCount; reference++) {
+            sum += HoldTable.loadEntry(table.peekEvent(slots[reference]).holds, cartHash);
+        }
         for (int item = request.getItemStart(); item < referenceCount; item++) {
-            sum += loadItem(slots[item], request.getSection(item), request.getFirstSeat(item), false, cartHash);
+            sum += loadSeats(slots[item], request.getSection(item), request.getFirstSeat(item), false);
         }
         sink = sum;
     }
 
     /** Needs the headers of the cart's events. */
     void prefetchItems(Cart cart, boolean isSale) {
-        int cartHash = CatalogKeys.hashId(cart.cartId);
         long sum = 0;
         for (int index = 0; index < cart.itemCount; index++) {
             long item = cart.items[index];
-            sum += loadItem(
-                    PackedItem.getEventSlot(item), CartRequest.NO_SECTION, PackedItem.getOffset(item), isSale, cartHash);
+sum += loadSeats(PackedItem.getEventSlot(item), CartRequest.NO_SECTION, PackedItem.getOffset(item), isSale);
         }
         sink = sum;
     }
@@ -99,10 +103,8 @@ final class EventPrefetcher {
         return sum;
     }
 
-    private long loadItem(int eventSlot, int section, int position, boolean isSale, int cartHash) {
-        Event event = table.peekEvent(eventSlot);
-        EventSeats seats = event.seats;
-        return HoldTable.loadEntry(event.holds, cartHash)
-                + (seats == null ? 0 : seats.loadSeats(section, position, isSale));
+    private long loadSeats(int eventSlot, int section, int position, boolean isSale) {
+        EventSeats seats = table.peekEvent(eventSlot).seats;
+        return seats == null ? 0 : seats.loadSeats(section, position, isSale);
     }
 }

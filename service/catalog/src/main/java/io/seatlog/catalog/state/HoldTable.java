@@ -322,13 +322,15 @@ final class HoldTable {
 
     /** For a prefetch. A probe often continues in the next line. */
     static long loadEntry(long[] table, int cartHash) {
-        int mask = getCapacity(table) - 1;
-        int treeEnd = getTreeEnd(table);
-        return mask < 0
-                ? 0
-                : table[treeEnd / 2 + ((cartHash & mask) >>> BLOCK_SHIFT)]
-                        + table[treeEnd + 2 * (cartHash & mask)]
-                        + table[treeEnd + 2 * ((cartHash + 2) & mask)];
+        if (table.length == 0) {
+            return 0;
+        }
+        int entryWords = Integer.highestOneBit(table.length);
+        int treeEnd = table.length - entryWords;
+        int index = (2 * cartHash) & (entryWords - 1);
+        return table[(treeEnd >>> 1) + (index >>> (BLOCK_SHIFT + 1))]
+                + table[treeEnd + index]
+                + table[treeEnd + ((index + 4) & (entryWords - 1))];
     }
 
     static long loadEntries(long[] table, int[] cartHashes, int count) {
