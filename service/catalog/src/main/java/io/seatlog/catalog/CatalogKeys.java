@@ -107,6 +107,21 @@ public final class CatalogKeys {
         return this;
     }
 
+    /** Like {@link #load} for a cart command with one owner and the first {@code eventCount} of {@code eventIds}. */
+    public CatalogKeys setKeys(long[] eventIds, int eventCount, long cartId, long owner) {
+        if (eventCount == 1) {
+            return setKeys(eventIds[0], cartId, owner);
+        }
+        keyCount = 0;
+        for (int index = 0; index < eventCount; index++) {
+            addKey(getEventKey(eventIds[index]));
+        }
+        addKey(getCartKey(cartId));
+        addKey(getOwnerKey(owner));
+        sortAndRemoveDuplicates();
+        return this;
+    }
+
     private void addCartKeys(CartCommand command) {
         if (command instanceof Hold hold) {
             addEventKeys(hold.items());

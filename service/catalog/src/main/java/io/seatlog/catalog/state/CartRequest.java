@@ -79,25 +79,23 @@ final class CartRequest {
         writeItems(output, cart.items());
     }
 
-    /** @param itemWord from {@link #packItem}, or 0 for a listed event */
-    static void writeSimpleRequest(
+    /** Each reference must follow: its event, and the word from {@link #packItem} for a hold, or else 0. */
+    static void writeSimpleHeader(
             LongList output,
             int operationOrdinal,
             long cartId,
             long owner,
             long condition,
             long argument,
-            long eventId,
-            long itemWord) {
-        int start = output.addWords(HEADER_WORDS + 2);
+            int referenceCount) {
+        int start = output.addWords(HEADER_WORDS);
         long[] target = output.getArray();
-        target[start + SHAPE] = packFields(operationOrdinal, itemWord == 0 ? 1 : 0, 1);
+        int listedCount = operationOrdinal == CatalogOperation.HOLD.ordinal() ? 0 : referenceCount;
+        target[start + SHAPE] = packFields(operationOrdinal, listedCount, referenceCount);
         target[start + CART_ID] = cartId;
         target[start + OWNER] = owner;
         target[start + CONDITION] = condition;
         target[start + ARGUMENT] = argument;
-        target[start + HEADER_WORDS] = eventId;
-        target[start + HEADER_WORDS + 1] = itemWord;
     }
 
     static String getChannel(CartCommand command) {

@@ -8,8 +8,8 @@ import io.seatlog.command.ByteReader;
 import io.seatlog.command.Command;
 
 /**
- * The fast path of {@link CatalogProcessor#decodeCommand}, without objects, for a command whose request {@linkplain CartRequest#isSimple is
- * simple}. It leaves every other command to that method, also an invalid one.
+ * The fast path of {@link CatalogProcessor#decodeCommand}, without objects, for a {@linkplain CartRequest#isSimple(int) simple operation} without a
+ * channel that names no event twice. It leaves every other command to that method, also an invalid one.
  */
 final class SimpleCommandReader {
     /** An ordinal, since storing a reference costs a write barrier. */
@@ -19,14 +19,17 @@ final class SimpleCommandReader {
     private long owner;
     private long condition;
     private long argument;
-    private long eventId;
-    private long itemWord;
+    private int referenceCount;
+    private final long[] eventIds = new long[CatalogLimits.MAX_CART_EVENTS];
+    private final long[] itemWords = new long[CatalogLimits.MAX_CART_EVENTS];
 
-    /** Returns whether {@code command} is simple and valid, and has exactly its keys, which it leaves in {@code keys}. */
+    /** Returns whether {@code command} is such a one and valid, and has exactly its keys, which it leaves in {@code keys}. */
     boolean tryReadCommand(Command command, CatalogKeys keys) {
         try {
+            // Events with distinct keys are distinct, so their items cannot overlap.
             return readPayload(command.readPayload())
-                    && keys.setKeys(eventId, cartId, owner).areKeysOf(command);
+                    && keys.setKeys(eventIds, referenceCount, cartId, owner).getCount() == referenceCount + 2
+                    && keys.areKeysOf(command);
         } catch (IllegalArgumentException _) {
             return false;
         }
@@ -42,35 +45,50 @@ final class SimpleCommandReader {
         return (operation == CatalogOperation.HOLD.ordinal() ? readHold(input) : readChange(input))
                 && input.getRemaining() == 0
                 && cartId > 0
-                && owner > 0
-                && eventId > 0;
+                && owner > 0;
+    }
+
+    private boolean readReferenceCount(ByteReader input) {
+        referenceCount = input.readByte();
+        return isInRange(referenceCount, 1, eventIds.length);
     }
 
     private boolean readHold(ByteReader input) {
         argument = input.readVarint();
         int channelLength = input.readByte();
         condition = input.readVarint();
-        if (channelLength != 0 || input.readByte() != 1) {
+        if (channelLength != 0 || !readReferenceCount(input)) {
             return false;
         }
-        eventId = input.readVarint();
-        long section = input.readVarint();
-        long firstSeat = input.readVarint() - 1;
-        long count = input.readVarint();
-        itemWord = CartRequest.packItem(section, firstSeat, count);
-        return isInRange(argument, 1, CatalogLimits.MAX_TTL_MS)
-                && isInRange(condition, 0, CatalogLimits.MAX_TIME_MS)
-                && isInRange(section, 0, CatalogLimits.MAX_SECTIONS - 1)
-                && isInRange(firstSeat, -1, CatalogLimits.MAX_SECTION_CAPACITY - 1)
-                && isInRange(count, 1, CatalogLimits.MAX_CART_SEATS);
+        long seatCount = 0;
+        for (int index = 0; index < referenceCount; index++) {
+            eventIds[index] = input.readVarint();
+            long section = input.readVarint();
+            long firstSeat = input.readVarint() - 1;
+            long count = input.readVarint();
+            if (eventIds[index] <= 0
+                    || !isInRange(section, 0, CatalogLimits.MAX_SECTIONS - 1)
+                    || !isInRange(firstSeat, -1, CatalogLimits.MAX_SECTION_CAPACITY - 1)
+                    || !isInRange(count, 1, CatalogLimits.MAX_CART_SEATS - seatCount)) {
+                return false;
+            }
+            itemWords[index] = CartRequest.packItem(section, firstSeat, count);
+            seatCount += count;
+        }
+        return isInRange(argument, 1, CatalogLimits.MAX_TTL_MS) && isInRange(condition, 0, CatalogLimits.MAX_TIME_MS);
     }
 
     private boolean readChange(ByteReader input) {
-        if (input.readByte() != 1) {
+        if (!readReferenceCount(input)) {
             return false;
         }
-        eventId = input.readVarint();
-        itemWord = 0;
+        for (int index = 0; index < referenceCount; index++) {
+            eventIds[index] = input.readVarint();
+            itemWords[index] = 0;
+            if (eventIds[index] <= 0) {
+                return false;
+            }
+        }
         condition = operation == CatalogOperation.READ_CART.ordinal() ? 0 : input.readVarint();
         argument = operation == CatalogOperation.EXTEND.ordinal() ? input.readVarint() : 0;
         return condition >= 0
@@ -83,6 +101,9 @@ final class SimpleCommandReader {
 
     /** Appends the {@link CartRequest} of the command that was read. */
     void writeRequest(LongList output) {
-        CartRequest.writeSimpleRequest(output, operation, cartId, owner, condition, argument, eventId, itemWord);
+        CartRequest.writeSimpleHeader(output, operation, cartId, owner, condition, argument, referenceCount);
+        for (int index = 0; index < referenceCount; index++) {
+            output.addValues(eventIds[index], itemWords[index]);
+        }
     }
 }
