@@ -82,7 +82,9 @@ final class Fields {
         // The same three varints in one write, without a branch on the seat's length.
         int secondByteCount = Math.min(1, seatField >>> 7);
         int seatBytes = ((seatField & 0x7F) | secondByteCount << 7) << (Byte.SIZE * secondByteCount) | seatField >>> 7;
-        output.writeUnsigned((section << (Byte.SIZE + Byte.SIZE * secondByteCount) | seatBytes) << Byte.SIZE | count, 3 + secondByteCount);
+        output.writeUnsigned(
+                (section << (Byte.SIZE + Byte.SIZE * secondByteCount) | seatBytes) << Byte.SIZE | count,
+                3 + secondByteCount);
     }
 
     static List<Item> readItems(ByteReader input) {

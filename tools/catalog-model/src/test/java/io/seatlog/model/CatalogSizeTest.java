@@ -25,8 +25,8 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fills a catalog as admission would, and compares its reported size with the objects that it really has. */
 @Tag("slow")
@@ -91,8 +91,8 @@ class CatalogSizeTest {
 
     /** An expiry ends the precharge of an owner's index, but the carts stay in it until they are dropped. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void smallHoldDoesNotIndexExpiredCartsOfManyEvents(boolean isRestored) {
+    @CsvSource({"false,1", "true,1", "false,5", "true,5"})
+    void smallHoldDoesNotIndexExpiredCartsOfManyEvents(boolean isRestored, int cartsPerOwner) {
         List<Item> items = LongStream.rangeClosed(1, 64)
                 .mapToObj(eventId -> Item.ofCount(eventId, 0, 1))
                 .toList();
@@ -101,7 +101,7 @@ class CatalogSizeTest {
                     new CreateEvent(item.event(), EventState.OPEN, 0, 0, 10, 0, List.of(Section.createGeneral(1_000))));
         }
         int ownerCount = 100;
-        for (int cartId = 1; cartId <= 5 * ownerCount; cartId++) {
+        for (int cartId = 1; cartId <= cartsPerOwner * ownerCount; cartId++) {
             requireSuccess(new Hold(cartId, 1 + cartId % ownerCount, 1_000, items));
         }
         passTime(2_000);

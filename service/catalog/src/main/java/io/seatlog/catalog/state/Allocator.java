@@ -87,8 +87,7 @@ final class Allocator {
     private @Nullable Failure checkLimits(NamedEvents named, CartRequest request, long @Nullable [] keptItems) {
         int exceededGroup = limits.findExceededGroup(request.getOwner(), named.getTimeMs());
         for (int item = request.getItemStart(); exceededGroup != 0 && item < request.getReferenceCount(); item++) {
-            if (!isKept(keptItems, item)
-                    && named.getReferencedEvent(item).getGroupSlot() == exceededGroup) {
+            if (!isKept(keptItems, item) && named.getReferencedEvent(item).getGroupSlot() == exceededGroup) {
                 return blameItem(CatalogStatus.LIMIT_EXCEEDED, request, item);
             }
         }

@@ -100,7 +100,8 @@ final class Cart {
         }
         long count = items[0] & PackedItem.CHARGED;
         for (int index = 1; index < itemCount; index++) {
-            count += items[index] & Math.min(PackedItem.CHARGED, PackedItem.getEventSlot(items[index] ^ items[index - 1]));
+            count += items[index]
+                    & Math.min(PackedItem.CHARGED, PackedItem.getEventSlot(items[index] ^ items[index - 1]));
         }
         return count == 1 ? 0 : (int) Math.min(count, CatalogLimits.MAX_CART_EVENTS);
     }

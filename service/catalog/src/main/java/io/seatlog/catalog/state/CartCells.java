@@ -1,7 +1,7 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.CartState;
+import io.seatlog.catalog.CatalogLimits;
 
 /** The memory of all carts: one cell each, and one more per seven items after the first. */
 final class CartCells {

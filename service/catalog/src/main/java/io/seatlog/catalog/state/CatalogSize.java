@@ -37,7 +37,9 @@ public record CatalogSize(long cartBytes, long eventBytes, long countBytes, long
                 tables.events.getAllocatedBytes(),
                 tables.counts.getAllocatedBytes(),
                 Math.max(0, HoldTable.MAX_BYTES_PER_HOLD * holdCount - holdBytes)
-                        + Math.max(HeldCharges.BYTES_PER_CHARGE * unindexedChargeCount, HeldCharges.BYTES_PER_CHARGE * limitedHoldCount - chargeBytes)
+                        + Math.max(
+                                HeldCharges.BYTES_PER_CHARGE * unindexedChargeCount,
+                                HeldCharges.BYTES_PER_CHARGE * limitedHoldCount - chargeBytes)
                         + LimitCounts.MAX_BYTES_PER_COUNT * limitedHoldCount);
     }
 

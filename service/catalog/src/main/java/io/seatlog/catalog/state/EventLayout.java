@@ -48,7 +48,10 @@ final class EventLayout {
     }
 
     private void setSection(int section, int offset, long rowLength, long rowIndex, boolean isGeneral) {
-        Parity.setLong(sections, section, (isGeneral ? IS_GENERAL : 0) | rowIndex << LISTED_ROW_SHIFT | rowLength << OFFSET_BITS | offset);
+        Parity.setLong(
+                sections,
+                section,
+                (isGeneral ? IS_GENERAL : 0) | rowIndex << LISTED_ROW_SHIFT | rowLength << OFFSET_BITS | offset);
     }
 
     int getSectionCount() {
@@ -131,7 +134,9 @@ final class EventLayout {
         int section = Math.min((int) ((offset * inverseCapacity) >>> Integer.SIZE), getSectionCount() - 1);
         // The section after a shorter one.
         section += (getStart(section + 1) - offset - 1) >>> 31;
-        return section < getSectionCount() && getStart(section) <= offset && offset < getStart(section + 1) ? section : searchSection(offset);
+        return section < getSectionCount() && getStart(section) <= offset && offset < getStart(section + 1)
+                ? section
+                : searchSection(offset);
     }
 
     private int searchSection(int offset) {

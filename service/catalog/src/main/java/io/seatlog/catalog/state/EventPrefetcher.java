@@ -80,7 +80,7 @@ final class EventPrefetcher {
         long sum = 0;
         for (int index = 0; index < cart.itemCount; index++) {
             long item = cart.items[index];
-sum += loadSeats(PackedItem.getEventSlot(item), CartRequest.NO_SECTION, PackedItem.getOffset(item), isSale);
+            sum += loadSeats(PackedItem.getEventSlot(item), CartRequest.NO_SECTION, PackedItem.getOffset(item), isSale);
         }
         sink = sum;
     }

@@ -214,8 +214,8 @@ final class HeldCharges {
         } else {
             unindexedChargeCount += cart.storedWideChargeCount;
             if (isSampled(cart)) {
- indexLargeOwner(cart.owner);
-}
+                indexLargeOwner(cart.owner);
+            }
         }
     }
 

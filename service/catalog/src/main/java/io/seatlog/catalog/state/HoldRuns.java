@@ -1,7 +1,7 @@
 package io.seatlog.catalog.state;
 
-import java.util.Arrays;
 import io.seatlog.catalog.CatalogLimits;
+import java.util.Arrays;
 
 /**
  * A reusable cursor over the runs of one cart, which for a held cart are its {@link HoldTable} entries. It joins consecutive items whose seats are
@@ -48,7 +48,8 @@ final class HoldRuns {
         while (nextIndex < cart.itemCount
                 && PackedItem.getEventSlot(cart.items[nextIndex] ^ run) == 0
                 && continuesRun(cart.items[nextIndex])) {
-            run = PackedItem.selectSeats(run, 0, PackedItem.getCount(run) + PackedItem.getCount(cart.items[nextIndex++]));
+            run = PackedItem.selectSeats(
+                    run, 0, PackedItem.getCount(run) + PackedItem.getCount(cart.items[nextIndex++]));
         }
         int slot = PackedItem.getEventSlot(run);
         int wordIndex = (slot >>> 6) & (FILTER_WORDS - 1);

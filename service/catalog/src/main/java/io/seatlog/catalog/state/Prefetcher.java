@@ -38,6 +38,7 @@ final class Prefetcher {
 
     /** Those of the new carts. */
     private int extensionCount;
+
     private final int[] soldOwnerHashes = new int[CAPACITY];
     private int soldCount;
     private final int[] cellSlots = new int[3 * CAPACITY + 1];
@@ -131,7 +132,11 @@ final class Prefetcher {
     }
 
     private void prefetchRequests() {
-        sink = loadRoots() + loadCells() + store.cells.loadExtensions(cartSlots, cartCount) + loadEvents() + loadCounts();
+        sink = loadRoots()
+                + loadCells()
+                + store.cells.loadExtensions(cartSlots, cartCount)
+                + loadEvents()
+                + loadCounts();
         if (coldCount > 3 * busyCount) {
             busyEventId = eventIds[coldCount / 2];
         }
@@ -152,7 +157,7 @@ final class Prefetcher {
                 + tables.ownerTimes.loadGroups(ownerHashes, cartCount)
                 + tables.chargeIndexes.loadGroups(ownerHashes, cartCount)
                 + store.cells.loadFreeCells(writer.getFreeSlots(), cartCount - storedCount)
- + store.cells.loadFreeExtensions(writer.getFreeSlots(), extensionCount);
+                + store.cells.loadFreeExtensions(writer.getFreeSlots(), extensionCount);
         for (int index = 0; index < coldCount; index++) {
             sum += tables.events.loadSlot(eventIds[index]);
         }

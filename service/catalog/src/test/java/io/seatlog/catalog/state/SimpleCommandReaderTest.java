@@ -1,6 +1,5 @@
 package io.seatlog.catalog.state;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.catalog.CatalogCommand;
@@ -13,6 +12,7 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimpleCommandReaderTest {
@@ -74,7 +74,8 @@ class SimpleCommandReaderTest {
         long cartId = drawField(7);
         long owner = drawField(8);
         int eventCount = random.nextInt(3) > 0 ? 1 : random.nextBoolean() ? 2 : random.nextInt(2, 70);
-        long[] eventIds = LongStream.generate(() -> eventCount > 2 ? random.nextLong(1, 5_000) : drawField(random.nextInt(9, 12)))
+        long[] eventIds = LongStream.generate(
+                        () -> eventCount > 2 ? random.nextLong(1, 5_000) : drawField(random.nextInt(9, 12)))
                 .limit(eventCount)
                 .toArray();
         LongStream listedEvents = LongStream.concat(LongStream.of(drawField(eventCount)), Arrays.stream(eventIds));
