@@ -10,6 +10,8 @@ import io.seatlog.core.testing.Settings;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry is answered by the execution of another attempt. {@link Attempt} fails a test at any second answer. */
@@ -56,9 +58,8 @@ class JoiningTest extends Scenario {
         assertThat(conflict.attempt().outcome).isEqualTo(Outcome.REQUEST_ID_CONFLICT);
     }
 
-    /** Every hedge has such an ID, so a few of them double the p99 of all commands. */
+    /** Every hedge has such an ID, so a few of them would double the p99 of all commands. */
     @Test
-    @ExpectedToFail(value = "a submission waits as a whole for the clock", withExceptions = AssertionError.class)
     void oldRequestIdDoesNotDelayTheRestOfItsSubmission() {
         startCluster();
         Request old = createRequest("old", OTHER_KEY);
@@ -69,6 +70,42 @@ class JoiningTest extends Scenario {
         runFor(10 * MILLISECOND, _ -> true);
 
         assertThat(getReplica(R0).getMetric(Metric.PROPOSED_INSTANCES_TOTAL)).isGreaterThan(proposedCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-2_000, 400, 2_000})
+    void onlyRequestIdThatIsNotCurrentWaitsForTheClock(int ageMillis) {
+        startCluster();
+        cluster.enableLatency();
+        runFor(4 * SECOND);
+        List<Attempt> attempts = cluster.submitRequests(
+                R0,
+                List.of(
+                        createRequest("first", KEY),
+                        new Request("waiting", cluster.getTime() - ageMillis * MILLISECOND, 0, KEY),
+                        createRequest("last", KEY)));
+
+        runUntil(() -> attempts.getFirst().outcome != null);
+        assertThat(attempts.getLast().outcome).isEqualTo(Outcome.EXECUTED);
+        runFor(50 * MILLISECOND);
+        assertThat(attempts.get(1).outcome).isNull();
+        runFor(SECOND);
+        assertThat(attempts.get(1).outcome).isEqualTo(Outcome.EXECUTED);
+    }
+
+    @Test
+    void retryThatWaitsForTheClockJoinsAndIsNeverProposed() {
+        startCluster();
+        Request request = executeAtBothReplicas(createRequest("x", KEY));
+        runFor(400 * MILLISECOND);
+        long proposedCount = getReplica(R1).getMetric(Metric.PROPOSED_INSTANCES_TOTAL);
+
+        Attempt retry = submitRequest(R1, request);
+        runFor(10 * MILLISECOND, _ -> true);
+        assertThat(retry.outcome).isEqualTo(Outcome.DUPLICATE);
+        runFor(SECOND);
+        assertThat(getReplica(R1).getMetric(Metric.PROPOSED_INSTANCES_TOTAL)).isEqualTo(proposedCount);
+        assertThat(getReplica(R1).getMetric(Metric.IN_FLIGHT_COMMANDS)).isZero();
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.seatlog.core.protocol.results.JoinableListener;
 import io.seatlog.core.protocol.runtime.Counters;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.runtime.Timeouts;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -81,7 +82,7 @@ public final class AdmissionController {
         this.proposer = proposer;
         this.clock = clock;
         limit = new RateLimit(config.admissionHeadroom());
-        retryWatcher = new RetryWatcher(retries, clock, outbox, counters);
+        retryWatcher = new RetryWatcher(clock, outbox, counters);
     }
 
     /** Takes over the load that the previous epoch has shown to fit. The held commands would otherwise count as a burst. */
@@ -148,29 +149,43 @@ public final class AdmissionController {
         }
         if (readiness.isLimitedOnlyByTable() && submissions.isBarrier(commands)) {
             submissions.admit(commands, listener, clock.getMonotonicMicros());
-        } else if (isRetry) {
-            submitGroup(new Group(Kind.MAY_HAVE_EXECUTED, commands, listener), receivedMicros);
-        } else {
-            // Not every caller marks its retries, but an old request ID shows one too.
-            long unresolvedCutoffMillis = Math.max(
-                    readiness.getReserveCutoffMillis(), isExempt(retries) ? exemptSinceMillis : Long.MIN_VALUE);
-            splitter.splitSubmission(commands, listener, unresolvedCutoffMillis, getRetryCutoffMillis())
-                    .forEach(group -> submitGroup(group, receivedMicros));
+            return;
+        }
+        // Not every caller marks its retries, but an old request ID shows one too.
+        long unresolvedCutoffMillis = isRetry
+                ? Long.MAX_VALUE
+                : Math.max(readiness.getReserveCutoffMillis(), isExempt(retries) ? exemptSinceMillis : Long.MIN_VALUE);
+        List<Group> groups = splitter.splitSubmission(
+                commands,
+                listener,
+                unresolvedCutoffMillis,
+                getRetryCutoffMillis(),
+                requestMillis -> clock.wasCurrent(requestMillis, receivedMicros));
+        // Any credit admits a whole submission, so its groups must not take each other's.
+        List<Boolean> haveCredits = groups.stream().map(this::hasCredits).toList();
+        for (int index = 0; index < groups.size(); index++) {
+            submitGroup(groups.get(index), haveCredits.get(index), receivedMicros);
         }
     }
 
-    private void submitGroup(Group group, long receivedMicros) {
-        var entry = new Entry(group.commands(), new JoinableListener(group.listener()), receivedMicros);
-        boolean hasPriority = group.kind() != Kind.NEW;
-        if ((hasPriority ? getRetryCredits(group.kind() == Kind.MAY_HAVE_EXECUTED) : getCredits()) == 0) {
+    private boolean hasCredits(Group group) {
+        return (group.kind() == Kind.NEW ? getCredits() : getRetryCredits(group.kind() == Kind.MAY_HAVE_EXECUTED)) > 0;
+    }
+
+    private void submitGroup(Group group, boolean hasCredits, long receivedMicros) {
+        var entry =
+                new Entry(group.commands(), new JoinableListener(group.listener()), receivedMicros, group.isCurrent());
+        if (!hasCredits) {
             refuseEntry(entry);
             return;
         }
+        boolean hasPriority = group.kind() != Kind.NEW;
         PacedQueue queue = hasPriority ? retries : newCommands;
-        long sequence = queue.addEntry(entry);
+        queue.addEntry(entry);
         queue.releaseEntries(hasPriority ? this::hasRoomForRetries : this::canReleaseNewCommands, this::proposeEntry);
-        if (hasPriority) {
-            retryWatcher.watchEntry(entry, sequence);
+        // In an overload, most IDs that are not current have only aged in the clients' queues.
+        if (hasPriority || (!group.isCurrent() && !isShedding)) {
+            retryWatcher.watchEntry(entry);
         }
     }
 

@@ -6,10 +6,12 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Submissions that wait for a token bucket. Until they leave, they have cost the cluster nothing and can be refused. */
 final class PacedQueue {
-    record Entry(Batch commands, JoinableListener listener, long arrivalMicros) {
+    /** @param isCurrent see {@link SubmissionSplitter.Group} */
+    record Entry(Batch commands, JoinableListener listener, long arrivalMicros, boolean isCurrent) {
         int countUnanswered() {
             return commands.commandCount() - listener.getJoinedCount();
         }
@@ -20,8 +22,11 @@ final class PacedQueue {
     /** The time constant of the average rate. It exceeds the delay with which peers report the effect of a change. */
     private static final double AVERAGING_MICROS = 1_000_000;
 
-    private final Queue<Entry> entries = new ArrayDeque<>();
-    private long firstSequence;
+    private final Queue<Entry> currentEntries = new ArrayDeque<>();
+
+    /** These may have to wait for the verification of the clock, and {@link #currentEntries} then pass them. */
+    private final Queue<Entry> otherEntries = new ArrayDeque<>();
+
     private long commandCount;
     private double tokens;
     private double averageRate;
@@ -43,16 +48,9 @@ final class PacedQueue {
         averageRate = rate;
     }
 
-    /** Every entry with a lower sequence number has left the queue. */
-    long getFirstSequence() {
-        return firstSequence;
-    }
-
-    /** Returns the sequence number of {@code entry}. */
-    long addEntry(Entry entry) {
-        entries.add(entry);
+    void addEntry(Entry entry) {
+        (entry.isCurrent ? currentEntries : otherEntries).add(entry);
         commandCount += entry.commands.commandCount();
-        return firstSequence + entries.size() - 1;
     }
 
     /**
@@ -75,8 +73,8 @@ final class PacedQueue {
 
     /** The last entry may overdraw the bucket, so that no submission is too large for it. */
     void releaseEntries(Predicate<Entry> hasRoom, Consumer<Entry> target) {
-        while (skipAnsweredEntries() && tokens > 0 && hasRoom.test(entries.element())) {
-            Entry entry = removeEntry();
+        Predicate<Entry> canRelease = entry -> tokens > 0 && hasRoom.test(entry);
+        for (Entry entry = pollEntry(canRelease); entry != null; entry = pollEntry(canRelease)) {
             takeTokens(entry.countUnanswered());
             target.accept(entry);
         }
@@ -84,24 +82,38 @@ final class PacedQueue {
 
     /** Removes the entries that arrived up to {@code arrivalMicros}, and returns whether there were any. */
     boolean expireEntries(long arrivalMicros, Consumer<Entry> target) {
-        long previousCount = commandCount;
-        while (skipAnsweredEntries() && entries.element().arrivalMicros <= arrivalMicros) {
-            target.accept(removeEntry());
+        Predicate<Entry> isExpired = entry -> entry.arrivalMicros <= arrivalMicros;
+        boolean hasExpired = false;
+        for (Entry entry = pollEntry(isExpired); entry != null; entry = pollEntry(isExpired)) {
+            hasExpired = true;
+            target.accept(entry);
         }
-        return commandCount < previousCount;
+        return hasExpired;
     }
 
-    /** Returns whether an entry remains. */
-    private boolean skipAnsweredEntries() {
+    /** Removes the first entry of a queue if it satisfies {@code condition}, and the earlier one if both do. */
+    private @Nullable Entry pollEntry(Predicate<Entry> condition) {
+        Entry current = skipAnsweredEntries(currentEntries);
+        Entry other = skipAnsweredEntries(otherEntries);
+        boolean canTakeCurrent = current != null && condition.test(current);
+        if (other != null
+                && !(current != null && canTakeCurrent && current.arrivalMicros <= other.arrivalMicros)
+                && condition.test(other)) {
+            return removeEntry(otherEntries);
+        }
+        return canTakeCurrent ? removeEntry(currentEntries) : null;
+    }
+
+    /** Returns the first entry that remains. */
+    private @Nullable Entry skipAnsweredEntries(Queue<Entry> entries) {
         while (!entries.isEmpty() && entries.element().countUnanswered() == 0) {
-            removeEntry();
+            removeEntry(entries);
         }
-        return !entries.isEmpty();
+        return entries.peek();
     }
 
-    private Entry removeEntry() {
+    private Entry removeEntry(Queue<Entry> entries) {
         Entry entry = entries.remove();
-        firstSequence++;
         commandCount -= entry.commands.commandCount();
         return entry;
     }

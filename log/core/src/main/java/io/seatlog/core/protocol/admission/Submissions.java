@@ -121,20 +121,21 @@ public final class Submissions {
     public void admit(Batch commands, Consumer<Results> submitter, long arrivalMicros) {
         var listener = submitter instanceof JoinableListener joinable ? joinable : new JoinableListener(submitter);
         long deadline = clock.getMonotonicMicros() + deadlineMicros;
-        for (Part part : omitJoinedCommands(new Part(commands, 0, listener, arrivalMicros, deadline))) {
-            inFlightCommandCount += part.commands.commandCount();
-            if (needsClockVerification(part.commands, arrivalMicros)) {
-                unverifiedParts.add(part);
-            } else {
-                queuePart(part);
-            }
+        var part = new Part(commands, 0, listener, arrivalMicros, deadline);
+        inFlightCommandCount += commands.commandCount();
+        if (needsClockVerification(commands, arrivalMicros)) {
+            unverifiedParts.add(part);
+        } else {
+            queueSubmission(part);
         }
     }
 
-    private void queuePart(Part part) {
-        queuedCommandCount += part.commands.commandCount();
-        queuedByteCount += part.commands.getByteCount();
-        queue.addAll(splitPart(part));
+    private void queueSubmission(Part submission) {
+        for (Part part : endWaiting(submission)) {
+            queuedCommandCount += part.commands.commandCount();
+            queuedByteCount += part.commands.getByteCount();
+            queue.addAll(splitPart(part));
+        }
     }
 
     /**
@@ -158,7 +159,7 @@ public final class Submissions {
         while (!unverifiedParts.isEmpty()
                 && clock.isVerifiedAfter(unverifiedParts.element().arrivalMicros)
                 && hasRoom.getAsBoolean()) {
-            queuePart(unverifiedParts.remove());
+            queueSubmission(unverifiedParts.remove());
         }
     }
 
@@ -269,7 +270,7 @@ public final class Submissions {
     /** Refuses the queued commands whose deadline is at most {@code monotonicMicros}. */
     void refuseOverdue(long monotonicMicros, Outcome outcome) {
         while (!unverifiedParts.isEmpty() && unverifiedParts.element().deadline <= monotonicMicros) {
-            refusePart(unverifiedParts.remove(), outcome);
+            endWaiting(unverifiedParts.remove()).forEach(part -> refusePart(part, outcome));
         }
         while (!queue.isEmpty() && queue.element().deadline <= monotonicMicros) {
             Part part = queue.remove();
@@ -319,7 +320,10 @@ public final class Submissions {
         }
     }
 
-    private List<Part> omitJoinedCommands(Part submission) {
+    /** Returns the commands that have not joined another attempt while they waited. The others are no longer in flight. */
+    private List<Part> endWaiting(Part submission) {
+        submission.listener.endWaiting();
+        inFlightCommandCount -= submission.listener.getJoinedCount();
         if (submission.listener.getJoinedCount() == 0) {
             return List.of(submission);
         }

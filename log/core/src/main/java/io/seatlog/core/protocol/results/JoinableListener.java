@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 public final class JoinableListener implements Consumer<Results> {
     private final Consumer<Results> listener;
     private final BitSet joinedIndexes = new BitSet(0);
+    private boolean isWaiting = true;
 
     public JoinableListener(Consumer<Results> listener) {
         this.listener = listener;
@@ -20,7 +21,17 @@ public final class JoinableListener implements Consumer<Results> {
 
     @Override
     public void accept(Results results) {
+        endWaiting();
         reportResults(results);
+    }
+
+    /** Whether the submission has been neither refused nor queued for a proposal. */
+    public boolean isWaiting() {
+        return isWaiting;
+    }
+
+    public void endWaiting() {
+        isWaiting = false;
     }
 
     public int getJoinedCount() {
