@@ -32,7 +32,12 @@ final class LatencySimulation {
             int rate,
             PlantedBug bug,
             @Nullable Bottleneck bottleneck,
-            long extraSyncMicros) {
+            long extraSyncMicros,
+            @Nullable SlowMinority slowMinority) {
+        Options(FaultSchedule faults, int rate, PlantedBug bug, @Nullable Bottleneck bottleneck, long extraSyncMicros) {
+            this(faults, rate, bug, bottleneck, extraSyncMicros, null);
+        }
+
         Options(FaultSchedule faults, int rate, PlantedBug bug, @Nullable Bottleneck bottleneck) {
             this(faults, rate, bug, bottleneck, 0);
         }
@@ -42,11 +47,15 @@ final class LatencySimulation {
         }
     }
 
+    /** From {@link #SLOW_MINORITY_START_MICROS}, the replicas in {@code replicaMask} have this bottleneck instead. */
+    record SlowMinority(int replicaMask, Bottleneck bottleneck) {}
+
     /** The suspicion timeouts are longer for 5 s after the message gaps of a start. */
     private static final long LOAD_START_MICROS = 7 * SECOND;
 
     private static final long SLOW_SYNC_START_MICROS = 2 * SECOND;
 
+    private static final long SLOW_MINORITY_START_MICROS = LOAD_START_MICROS + 3 * SECOND;
     private static final long LOAD_END_MICROS = LOAD_START_MICROS + 20 * SECOND;
 
     /** The real rates are this many times those of a run with a bottleneck. */
@@ -111,6 +120,12 @@ final class LatencySimulation {
             long delayMicros =
                     bottleneck.resource() == Bottleneck.Resource.DISK ? inputRandom.drawUniform(0, 5 * SECOND) : 0;
             scheduler.schedule(LOAD_START_MICROS + delayMicros, () -> startBottleneck(bottleneck));
+        }
+        SlowMinority minority = options.slowMinority;
+        if (minority != null) {
+            scheduler.schedule(
+                    SLOW_MINORITY_START_MICROS,
+                    () -> cluster.listHosts(minority.replicaMask).forEach(host -> host.bottleneck = minority.bottleneck));
         }
         workload = new SaleWorkload(cluster, inputRandom);
         servers = cluster.hosts.stream()
@@ -191,7 +206,8 @@ final class LatencySimulation {
         Request request = command.request();
         boolean isOtherRegion = findFailedReplica(request.submittedAt) != command.region()
                 && findFailedReplica(scheduler.getTime()) != command.region()
-                && !isolation.containsRegion(command.region());
+                && !isolation.containsRegion(command.region())
+                && (options.slowMinority == null || (options.slowMinority.replicaMask >> command.region() & 1) == 0);
         var sample = new LatencyReport.Sample(
                 seed,
                 index,
