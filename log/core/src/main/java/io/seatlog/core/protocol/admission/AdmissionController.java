@@ -123,7 +123,7 @@ public final class AdmissionController {
     public long getHedgingDelayMicros() {
         return readiness.isImpaired()
                 ? 0
-                : Math.max(isShedding ? Timeouts.MAX_QUEUE_DELAY : Timeouts.HEDGING_DELAY, ClusterLoad.V.contains("H") ? Math.min(load.getOutlierMicros(), Timeouts.HEDGING_DELAY + load.getQuorumDelay()) : load.getOutlierMicros());
+                : Math.max(isShedding ? Timeouts.MAX_QUEUE_DELAY : Timeouts.HEDGING_DELAY, load.getOutlierMicros());
     }
 
     /** Returns the earliest time in a request ID that {@link #submit} would now answer with OVERLOADED. */
@@ -224,7 +224,7 @@ public final class AdmissionController {
         boolean areRetriesLimited =
                 retries.getCommandCount() > 0 && (retries.getTokenCount() <= 0 || !hasRoom() || storms.isRecovering());
         limitedAt = areNewCommandsLimited || areRetriesLimited || getState() != State.SERVING ? now : limitedAt;
-        long maxWaitMicros = Timeouts.MAX_QUEUE_DELAY - (ClusterLoad.V.contains("M") ? Math.max(load.getWeightedMicros(), load.getOwnQueueing()) : ClusterLoad.V.contains("N") || (ClusterLoad.V.contains("P") && !isShedding && hasSlack()) ? Math.max(load.getWeightedMicros(), Math.min(load.getOwnQueueing(), load.getQueueingMicros())) : load.getQueueingMicros());
+        long maxWaitMicros = Timeouts.MAX_QUEUE_DELAY - load.getQueueingMicros();
         isShedding = newCommands.expireEntries(now - maxWaitMicros, this::refuseEntry)
                 || (isShedding && now - limitedAt < Timeouts.MAX_QUEUE_DELAY);
         updateSustainedRate(now);
@@ -277,7 +277,7 @@ public final class AdmissionController {
             sustainedRate.recordRate(averageRate, now);
         } else if (!load.hasSaturatedLinks()) {
             newCommands.setAverageRate(
-                    sustainedRate.restoreRate(averageRate, (double) getRateLimit(), ClusterLoad.V.contains("S") && hasSlack() ? load.getWeightedMicros() : load.getQueueingMicros(), now));
+                    sustainedRate.restoreRate(averageRate, (double) getRateLimit(), load.getQueueingMicros(), now));
         }
     }
 

@@ -21,9 +21,6 @@ public final class ClusterLoad {
     /** A replica whose delay is this many times a quorum's is faulty, and the others do not slow down for it. */
     private static final int OUTLIER_FACTOR = 4;
 
-    static final String V = System.getProperty("v", "");
-    long getQuorumDelay() { return quorumDelayMicros; }
-    long getOwnQueueing() { return ownDelay.queueingMicros(); }
     private final CoreConfig config;
     private final int quorumSize;
     private final FailureDetector detector;
@@ -138,20 +135,9 @@ public final class ClusterLoad {
                 .toArray();
         updateSyncDelay(syncLatencies[Math.min(quorumSize, delays.size()) - 1], syncWaitMicros, elapsedMicros);
         StageDelay longest = StageDelay.NONE;
-        long quorumWeighted = 0;
         for (int index = 0; index < delays.size(); index++) {
-            StageDelay delay = delays.get(index);
-            if (index < quorumSize) {
-                longest = longest.takeMaximum(delay);
-                quorumWeighted = Math.max(quorumWeighted, delay.getSyncLatencyMicros() + delay.weightedMicros());
-            } else if (delay.totalMicros() < getOutlierMicros()) {
-                if (!V.contains("Q")) {
-                    longest = longest.takeMaximum(delay);
-                } else if (delay.isAtExecutor()) {
-                    if (V.contains("T")) longest = longest.takeMaximum(new StageDelay(delay.weightedMicros() / 3, delay.weightedMicros() / 3, delay.weightedMicros() / 3));
-                } else if (!V.contains("W") || delay.getSyncLatencyMicros() + delay.weightedMicros() < Timeouts.TARGET_QUEUE_DELAY + OUTLIER_FACTOR * quorumWeighted) {
-                    longest = longest.takeMaximum(delay);
-                }
+            if (index < quorumSize || delays.get(index).totalMicros() < getOutlierMicros()) {
+                longest = longest.takeMaximum(delays.get(index));
             }
         }
         if (hasQueueToEveryQuorum()) {
