@@ -1,0 +1,30 @@
+# One retry delayed its whole submission
+
+**Found by** a reviewer (a model), on processes. At 100,000 holds/s, 0.2% of the request IDs were repeated after 400 ms, and the p99 of all commands rose from 212 to 432 ms.
+
+**Cause.** A request ID that is over 250 ms from cluster time [waits for an echo of a majority](delayed-heartbeats-shorten-holds.md). That was decided per submission,
+which is a message of a stream, or the HTTP and unary requests of one turn. Every hedge has such an ID.
+
+**The same mistake elsewhere.** Both queues of admission were first in, first out. A waiting retry thus blocked the hedges of a failover, whose IDs are current, and while
+commands were refused, a waiting new command blocked all others.
+
+**Fix.**
+
+- `SubmissionSplitter` also separates the IDs that are not current. It sits below every front end, and no order is promised among commands that are in flight together.
+  The test for the wait is unchanged, and is still repeated at each release, so a step of the clock after the split is seen.
+- `PacedQueue` keeps them in a second queue with the same tokens. Entries leave in the order of arrival, unless the earlier one waits for the clock.
+- While they wait, they [join](joining.md) earlier attempts, as only retries over 1.5 s old did before. A retry of an executed command is answered at once, and is never proposed.
+  While commands are refused, most old IDs have only aged in the clients' queues, so those are not watched.
+- All groups of a submission are judged by the credits at its arrival, since any credit admits a whole batch.
+
+| Option | Why not |
+|---|---|
+| No wait at all, which [the promise allows](hold-promise.md) | It shortens holds after a freeze |
+| Every wait before the tokens, and none in `Submissions` | Not built: a wrong client clock on a slow route would exceed the queue's 1 s, and start the shedding for all |
+
+**Cost.** A mixed submission is copied once. Each waiting command costs the local executor one more lookup. No format or message changes.
+
+**Tests.** In `JoiningTest`, `oldRequestIdDoesNotDelayTheRestOfItsSubmission`, `onlyRequestIdThatIsNotCurrentWaitsForTheClock` and `retryThatWaitsForTheClockJoinsAndIsNeverProposed`; `PacedQueueTest`.
+
+The new inputs of the executor shift the simulator's schedules. The planted `EARLY_RETIREMENT` of `EpochChangeTest` is now found at the second change of members
+instead of the first, so the test no longer names the epoch. Two other cases showed [a needless refusal](slow-executors.md#the-wait-before-a-refusal), which is fixed.
