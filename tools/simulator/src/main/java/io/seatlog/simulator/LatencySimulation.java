@@ -125,7 +125,8 @@ final class LatencySimulation {
         if (minority != null) {
             scheduler.schedule(
                     SLOW_MINORITY_START_MICROS,
-                    () -> cluster.listHosts(minority.replicaMask).forEach(host -> host.bottleneck = minority.bottleneck));
+                    () -> cluster.listHosts(minority.replicaMask)
+                            .forEach(host -> host.bottleneck = minority.bottleneck));
         }
         workload = new SaleWorkload(cluster, inputRandom);
         servers = cluster.hosts.stream()

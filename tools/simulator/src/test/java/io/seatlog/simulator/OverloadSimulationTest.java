@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.simulator.Bottleneck.Resource;
 import io.seatlog.simulator.LatencySimulation.Options;
+import io.seatlog.simulator.LatencySimulation.SlowMinority;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,33 @@ class OverloadSimulationTest {
         assertThat(report.getOverallPercentiles().p50Millis()).isLessThan(300);
     }
 
+    /** At times, three of them are stalled or have a backlog. */
+    @Test
+    void longStallsOfAllExecutorsCauseNoLastingOverload() {
+        var bottleneck = new Bottleneck(Resource.EXECUTOR, 3_400, /* maxStallMicros= */ 1_000_000);
+        var report = new LatencyReport();
+        for (long seed = 1; seed <= 2; seed++) {
+            runSeed(seed, new Options(FaultSchedule.NONE, 2_000, PlantedBug.NONE, bottleneck), report);
+        }
+
+        assertThat(report.getExecutedCount()).isGreaterThan(report.getRequestCount() * 98 / 100);
+    }
+
+    /** The other three are so busy that the two are no outliers. */
+    @Test
+    void twoExecutorsBelowTheLoadDelayNoOtherRegion() {
+        var bottleneck = new Bottleneck(Resource.EXECUTOR, 2_500, /* maxStallMicros= */ 200_000);
+        var minority = new SlowMinority(0b01001, new Bottleneck(Resource.EXECUTOR, 2_000, 200_000));
+        var report = new LatencyReport();
+        for (long seed = 1; seed <= 2; seed++) {
+            runSeed(seed, new Options(FaultSchedule.NONE, 2_000, PlantedBug.NONE, bottleneck, 0, minority), report);
+        }
+
+        assertThat(report.getExecutedCount()).isEqualTo(report.getRequestCount());
+        assertThat(report.getOtherRegionPercentiles().p99Millis()).isLessThan(550);
+        assertThat(report.getOverallPercentiles().maxMillis()).isLessThan(1_200);
+    }
+
     @Test
     void healthyRegionsStayFastAfterAHeal() {
         LatencyReport report = runSeed(FaultSchedule.ISOLATED_REGIONS, new Bottleneck(Resource.EXECUTOR, 30_000));
@@ -68,8 +96,10 @@ class OverloadSimulationTest {
     }
 
     private static LatencyReport runSeed(long seed, int rate, FaultSchedule faults, Bottleneck bottleneck) {
-        var report = new LatencyReport();
-        var options = new Options(faults, rate, PlantedBug.NONE, bottleneck);
+        return runSeed(seed, new Options(faults, rate, PlantedBug.NONE, bottleneck), new LatencyReport());
+    }
+
+    private static LatencyReport runSeed(long seed, Options options, LatencyReport report) {
 
         assertThat(LatencySimulation.runSeed(seed, options, report, null).violation())
                 .isNull();

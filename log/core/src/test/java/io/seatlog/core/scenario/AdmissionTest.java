@@ -172,6 +172,19 @@ class AdmissionTest extends Scenario {
         assertThat(submitBurst()).isEqualTo(expectedOutcome);
     }
 
+    /** The other executors are so busy that the slow ones are no outliers. */
+    @ParameterizedTest
+    @CsvSource({"2, EXECUTED", "3, OVERLOADED"})
+    void refusesOnlyForTheExecutorsOfAQuorum(int slowPeerCount, Outcome expectedOutcome) {
+        startCluster();
+        for (int peer = 1; peer < 5; peer++) {
+            long micros = (peer <= slowPeerCount ? 700 : 180) * MILLISECOND;
+            getReplica(peer).runStep(core -> core.setDelays(new StageDelay(micros, micros).weightAsExecutor(), _ -> 0));
+        }
+
+        assertThat(submitBurst()).isEqualTo(expectedOutcome);
+    }
+
     @ParameterizedTest
     @CsvSource({"2, EXECUTED", "3, OVERLOADED"})
     void refusesOnlyIfEveryQuorumHasASaturatedLink(int slowLinkCount, Outcome expectedOutcome) {

@@ -224,7 +224,8 @@ public final class AdmissionController {
         boolean areRetriesLimited =
                 retries.getCommandCount() > 0 && (retries.getTokenCount() <= 0 || !hasRoom() || storms.isRecovering());
         limitedAt = areNewCommandsLimited || areRetriesLimited || getState() != State.SERVING ? now : limitedAt;
-        long maxWaitMicros = Timeouts.MAX_QUEUE_DELAY - load.getQueueingMicros();
+        long maxWaitMicros =
+                Timeouts.MAX_QUEUE_DELAY - (hasSlack() ? load.getOwnCommandDelayMicros() : load.getQueueingMicros());
         isShedding = newCommands.expireEntries(now - maxWaitMicros, this::refuseEntry)
                 || (isShedding && now - limitedAt < Timeouts.MAX_QUEUE_DELAY);
         updateSustainedRate(now);

@@ -76,7 +76,7 @@ public final class ClusterLoad {
         return Math.max(0, syncDelayMicros - Math.max(0, pauseMicros));
     }
 
-    /** Returns the longest queueing delay among the replicas that are not faulty. */
+    /** Returns the longest queueing delay among the replicas that are not faulty, without the executors of a minority. */
     long getQueueingMicros() {
         return queueingMicros;
     }
@@ -84,6 +84,11 @@ public final class ClusterLoad {
     /** Like {@link #getQueueingMicros}, for {@link StageDelay#weightedMicros}. */
     long getWeightedMicros() {
         return weightedMicros;
+    }
+
+    /** Returns the part of {@link #getQueueingMicros} that awaits an own command, which needs no peer's executor. */
+    long getOwnCommandDelayMicros() {
+        return Math.clamp(ownDelay.queueingMicros(), Math.min(weightedMicros, queueingMicros), queueingMicros);
     }
 
     /** Whether the only long delay is at the executor of a peer that votes in time, but is too far behind to serve. */
@@ -136,8 +141,10 @@ public final class ClusterLoad {
         updateSyncDelay(syncLatencies[Math.min(quorumSize, delays.size()) - 1], syncWaitMicros, elapsedMicros);
         StageDelay longest = StageDelay.NONE;
         for (int index = 0; index < delays.size(); index++) {
-            if (index < quorumSize || delays.get(index).totalMicros() < getOutlierMicros()) {
-                longest = longest.takeMaximum(delays.get(index));
+            StageDelay delay = delays.get(index);
+            // A minority's executors delay only their own clients, who hedge. See journal/slow-executors.md.
+            if (index < quorumSize || (delay.totalMicros() < getOutlierMicros() && !delay.isAtExecutor())) {
+                longest = longest.takeMaximum(delay);
             }
         }
         if (hasQueueToEveryQuorum()) {

@@ -4,7 +4,7 @@
  * <p>The rate limit of each queue is (recent rate + headroom) * gain. The delay omits the part of a log sync that does
  * not depend on its size. Every link counts as long as each quorum with this replica has a peer that lacks overdue
  * decisions, and for 1 s after the links to every quorum were above the target. An executor's delay counts a
- * quarter, except with slow syncs or in a recovery storm.
+ * quarter, except with slow syncs or in a recovery storm. Outside the fastest quorum, it does not count.
  *
  * <ul>
  *   <li>The recent rate is the queue's average over 1 s. For new commands it is at least the mean of the replicas, and
