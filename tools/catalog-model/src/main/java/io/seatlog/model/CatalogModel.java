@@ -42,7 +42,6 @@ public final class CatalogModel {
     private final ModelEvents events;
     private final ModelLimits limits = new ModelLimits();
     private final ModelAllocator allocator;
-    private final ModelPrefetcher prefetcher;
 
     /** The latest cart of each ID. */
     private final PagedMap<ModelCart> cartsById = new PagedMap<>();
@@ -60,7 +59,6 @@ public final class CatalogModel {
 
     public CatalogModel(long capacitySeats) {
         events = new ModelEvents(capacitySeats);
-        prefetcher = new ModelPrefetcher(events, cartsById);
         allocator = new ModelAllocator(events, limits);
     }
 
@@ -88,11 +86,6 @@ public final class CatalogModel {
         } catch (Rejection rejection) {
             return rejection.failure;
         }
-    }
-
-    /** Loads what the next commands will need. Each step has a loop of its own, so that its cache misses overlap. */
-    public void prefetchCommands(List<CatalogCommand> commands) {
-        prefetcher.prefetchCommands(commands);
     }
 
     /** Adds an event whose {@code soldSeats} belong to {@code cartCount} carts that the model does not keep yet. */

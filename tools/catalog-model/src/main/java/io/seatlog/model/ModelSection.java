@@ -91,11 +91,6 @@ final class ModelSection {
                 : SeatBits.findNext(getFreeSeats(channel), firstSeat, false) >= firstSeat + count;
     }
 
-    /** Loads the seats at which a search starts. */
-    long prefetchSeats() {
-        return freeSeats[Math.min(lowestFreeSeat >> 6, freeSeats.length - 1)];
-    }
-
     /** Returns the first seat of the lowest free run within a row, or -1. */
     int findBestSeat(int count, String channel) {
         long[] free = getFreeSeats(channel);

@@ -61,11 +61,6 @@ final class PlatformModel {
         return result;
     }
 
-    /** See {@link CatalogModel#prefetchCommands}. */
-    void prefetchCommands(List<CatalogCommand> commands) {
-        model.prefetchCommands(commands);
-    }
-
     private void enterEvents(CartCommand command) {
         if (command instanceof Hold hold) {
             for (int index = 0; index < hold.items().size(); index++) {

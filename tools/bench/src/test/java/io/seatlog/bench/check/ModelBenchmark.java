@@ -24,7 +24,6 @@ final class ModelBenchmark {
     private static final int BATCH_COMMANDS = 500;
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
-    private static final int GROUP = Integer.getInteger("g", 1);
     private ModelBenchmark() {}
 
     public static void main(String[] arguments) {
@@ -52,11 +51,7 @@ final class ModelBenchmark {
                 commands.add(workload.createCommand(arrivals.getIndex(), timeMillis));
             }
             long createdNanos = THREADS.getCurrentThreadCpuTime();
-            for (int index = 0; index < commands.size(); index++) {
-                if (index % GROUP == 0 && GROUP > 1) {
-                    model.prefetchCommands(commands.subList(index, Math.min(commands.size(), index + GROUP)));
-                }
-                CatalogCommand command = commands.get(index);
+            for (CatalogCommand command : commands) {
                 var result = model.executeCommand(command, timeMillis, timeMillis, 0);
                 checksum = 31 * checksum + result.status().ordinal();
             }
