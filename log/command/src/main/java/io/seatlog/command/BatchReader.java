@@ -106,12 +106,25 @@ public final class BatchReader implements Command {
         input.reset(batch.data(), commandOffsets[index], batch.getByteCount());
         input.skipBytes(REQUEST_ID_BYTES);
         int keyCount = input.readCount();
-        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-            input.readVarint();
-        }
+        skipKeys(keyCount);
         keyOffsets[index + 1] = keyOffsets[index] + keyCount;
         payloadOffsets[index] = input.skipBytes(input.readCount());
         commandOffsets[index + 1] = input.getPosition();
+    }
+
+    /** Skips the whole varints of one word at a time, since a branch on each one's length is unpredictable. */
+    private void skipKeys(int keyCount) {
+        while (keyCount > 0) {
+            int finalBytes = input.getRemaining() < Long.BYTES ? 0 : findFinalBytes(batch.data(), input.getPosition());
+            if (finalBytes == 0) {
+                input.readVarint();
+                keyCount--;
+            } else {
+                int count = Math.min(keyCount, Integer.bitCount(finalBytes));
+                input.skipBytes(Integer.numberOfTrailingZeros(Integer.expand(1 << (count - 1), finalBytes)) + 1);
+                keyCount -= count;
+            }
+        }
     }
 
     private void decodeKeys() {

@@ -2,6 +2,7 @@ package io.seatlog.bench.workload;
 
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.CartCommand;
+import io.seatlog.catalog.IdList;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -141,13 +142,18 @@ public final class PlatformWorkload implements Workload {
         return change != null ? change : carts.createOtherCommand(region, period);
     }
 
-    /** Returns true if no other command of this workload can name the cart after this one has succeeded. */
-    public boolean isLastOfCart(CatalogCommand command) {
-        return command instanceof CatalogCommand.Release release && carts.hasOnlyHoldAndRelease(release.cartId());
+    /**
+     * Returns true if no other command of this workload can name the cart after this one has succeeded.
+     *
+     * @param version the cart's afterwards; above 2, it has had the only command that can come between its hold and its release
+     */
+    public boolean isLastOfCart(CatalogCommand command, long version) {
+        return command instanceof CatalogCommand.Release release
+                && (version > 2 || carts.hasOnlyHoldAndRelease(release.cartId()));
     }
 
     public boolean isOnHotEvent(CatalogCommand command) {
         return command instanceof CartCommand cartCommand
-                && cartCommand.events().contains(catalog.getEventId(0));
+                && IdList.copyOf(cartCommand.events()).findIndex(catalog.getEventId(0)) >= 0;
     }
 }

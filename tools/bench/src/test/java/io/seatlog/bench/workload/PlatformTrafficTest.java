@@ -122,18 +122,22 @@ class PlatformTrafficTest {
         var workload = new PlatformWorkload(catalog, 1, RATE, Duration.ZERO, Duration.ofSeconds(4), 3);
         Multiset<Long> cartIds = HashMultiset.create();
         List<Long> endedCartIds = new ArrayList<>();
+        List<Long> changedCartIds = new ArrayList<>();
         for (int region = 0; region < 3; region++) {
             for (Workload.Arrivals arrivals = workload.openArrivals(region); arrivals.advanceCursor(); ) {
                 if (workload.createCommand(arrivals.getIndex(), 1) instanceof CartCommand command) {
                     cartIds.add(command.cartId(), command instanceof Hold ? 0 : 1);
-                    if (workload.isLastOfCart(command)) {
+                    if (workload.isLastOfCart(command, 2)) {
                         endedCartIds.add(command.cartId());
+                    } else if (workload.isLastOfCart(command, 3)) {
+                        changedCartIds.add(command.cartId());
                     }
                 }
             }
         }
 
         assertThat(endedCartIds).hasSizeGreaterThan(RATE / 2).allMatch(cartId -> cartIds.count(cartId) == 1);
+        assertThat(changedCartIds).isNotEmpty().allMatch(cartId -> cartIds.count(cartId) <= 2);
     }
 
     private PlatformWorkload createWorkload(PlatformTraffic traffic) {
