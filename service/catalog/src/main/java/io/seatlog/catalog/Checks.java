@@ -47,8 +47,15 @@ final class Checks {
         checkId("cartId", cartId);
         checkId("owner", owner);
         checkOptionalId("version", version);
-        checkSize("events", events, MAX_CART_EVENTS);
         IdList ids = IdList.copyOf(events);
+        if (ids.size() != 1 || ids.getLong(0) <= 0) {
+            checkEvents(ids);
+        }
+        return ids;
+    }
+
+    private static void checkEvents(IdList ids) {
+        checkSize("events", ids, MAX_CART_EVENTS);
         var filter = new RepetitionFilter();
         for (int index = 0; index < ids.size(); index++) {
             long event = ids.getLong(index);
@@ -59,13 +66,19 @@ final class Checks {
                 throw new IllegalArgumentException("events[" + index + "] is " + event + ", which is listed twice");
             }
         }
-        return ids;
     }
 
     /** Checks the content of a cart, and returns an immutable {@code items}. */
     static List<Item> checkCartItems(List<Item> source) {
-        checkSize("items", source, MAX_CART_SEATS);
         List<Item> items = List.copyOf(source);
+        if (items.size() != 1 || items.getFirst().count() > MAX_CART_SEATS) {
+            checkItems(items);
+        }
+        return items;
+    }
+
+    private static void checkItems(List<Item> items) {
+        checkSize("items", items, MAX_CART_SEATS);
         int seatCount = 0;
         for (int index = 0; index < items.size(); index++) {
             seatCount += items.get(index).count();
@@ -79,7 +92,6 @@ final class Checks {
                     "items name " + Item.listEvents(items).size() + " events; expected at most " + MAX_CART_EVENTS);
         }
         checkDisjoint(items);
-        return items;
     }
 
     static void checkDisjoint(List<Item> items) {

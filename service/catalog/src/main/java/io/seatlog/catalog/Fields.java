@@ -55,7 +55,11 @@ final class Fields {
     }
 
     static List<Long> readIds(ByteReader input) {
-        long[] ids = new long[input.readCount()];
+        int count = input.readCount();
+        if (count == 1) {
+            return IdList.wrap(input.readVarint());
+        }
+        long[] ids = new long[count];
         for (int index = 0; index < ids.length; index++) {
             ids[index] = input.readVarint();
         }

@@ -37,6 +37,9 @@ public record Item(long event, int section, int firstSeat, int count) {
 
     /** Returns the distinct events of {@code items}, in the order of their first occurrence. */
     public static List<Long> listEvents(List<Item> items) {
+        if (items.size() == 1) {
+            return IdList.wrap(items.getFirst().event);
+        }
         long[] events = new long[items.size()];
         int count = 0;
         var filter = new RepetitionFilter();

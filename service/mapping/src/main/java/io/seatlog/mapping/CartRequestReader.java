@@ -107,7 +107,7 @@ public final class CartRequestReader {
             }
             checkSliceEnd();
         }
-        return IdList.wrap(Arrays.copyOf(events, count));
+        return count == 1 ? IdList.wrap(events[0]) : IdList.wrap(Arrays.copyOf(events, count));
     }
 
     private List<Item> readItems() {
