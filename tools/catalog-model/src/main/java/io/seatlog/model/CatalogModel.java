@@ -34,6 +34,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Computes the result that each catalog command must have, with one object per event and cart. Not thread-safe. */
 public final class CatalogModel {
@@ -42,6 +43,7 @@ public final class CatalogModel {
     private final ModelEvents events;
     private final ModelLimits limits = new ModelLimits();
     private final ModelAllocator allocator;
+    private final LongConsumer loadEvent;
 
     /** The latest cart of each ID. */
     private final PagedMap<ModelCart> cartsById = new PagedMap<>();
@@ -58,6 +60,12 @@ public final class CatalogModel {
     private long nowMs;
 
     public CatalogModel(long capacitySeats) {
+        this(capacitySeats, _ -> {});
+    }
+
+    /** @param loadEvent can call {@link #addPartlySoldEvent} for an ID that a command on carts names and the model lacks */
+    public CatalogModel(long capacitySeats, LongConsumer loadEvent) {
+        this.loadEvent = loadEvent;
         events = new ModelEvents(capacitySeats);
         allocator = new ModelAllocator(events, limits);
     }
@@ -162,6 +170,10 @@ public final class CatalogModel {
 
     private void nameEvent(long eventId) {
         ModelEvent event = events.eventsById.get(eventId);
+        if (event == null) {
+            loadEvent.accept(eventId);
+            event = events.eventsById.get(eventId);
+        }
         if (event != null) {
             namedEvents.add(event);
             event.commandNumber = commandNumber;

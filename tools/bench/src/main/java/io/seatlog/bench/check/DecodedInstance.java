@@ -99,6 +99,8 @@ final class DecodedInstance {
             ledgerIndexes[entryCount] =
                     findLedgerIndex.applyAsLong(command.getRequestIdHigh(), command.getRequestIdLow());
         }
+        // The serial step would otherwise decode them.
+        var _ = batch.getAllKeys();
         isLoaded = true;
     }
 

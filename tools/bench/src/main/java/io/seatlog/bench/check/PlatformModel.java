@@ -5,10 +5,8 @@ import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.CartCommand;
 import io.seatlog.catalog.CatalogCommand.EventCommand;
-import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogResult;
-import io.seatlog.catalog.IdList;
 import io.seatlog.catalog.SoldCart;
 import io.seatlog.command.Command;
 import io.seatlog.command.Epoch;
@@ -26,13 +24,19 @@ import org.agrona.collections.Long2LongHashMap;
 final class PlatformModel {
     private final PlatformWorkload workload;
     private final PlatformCatalog catalog;
-    private final CatalogModel model = new CatalogModel(Long.MAX_VALUE);
+    private final CatalogModel model = new CatalogModel(Long.MAX_VALUE, this::enterEvent);
     private final BitSet enteredRanks = new BitSet();
+
+    // The latest submission time by key. The keys of the loaded events descend from that of rank 0.
+    private final long firstEventKey;
+    private final long[] submissionMillisByOffset;
     private final Long2LongHashMap submissionMillisByKey = new Long2LongHashMap(0);
 
     PlatformModel(PlatformWorkload workload) {
         this.workload = workload;
         catalog = workload.getCatalog();
+        firstEventKey = CatalogKeys.getEventKey(catalog.getEventId(0));
+        submissionMillisByOffset = new long[catalog.getEventCount()];
     }
 
     /** @param reportedCode the replica's {@link RequestLedger#encodeResult result}, from which the model learns only the cluster version */
@@ -40,7 +44,6 @@ final class PlatformModel {
         if (command instanceof EventCommand eventCommand) {
             enterEvent(eventCommand.eventId());
         } else if (command instanceof CartCommand cartCommand) {
-            enterEvents(cartCommand);
             SoldCart cart = catalog.findSoldCart(cartCommand.cartId());
             if (cart != null) {
                 enterEvent(cart.items().getFirst().event());
@@ -55,23 +58,10 @@ final class PlatformModel {
             result = model.executeCommand(command, timestampMillis, startMillis);
         }
         // Carts that outlive a collection cost as much CPU time as the model; see journal/history-checker.md.
-        if (result instanceof CatalogResult.Success && workload.isLastOfCart(command)) {
+        if (result instanceof CatalogResult.CartResult cart && workload.isLastOfCart(command, cart.version())) {
             model.dropLastReleasedCart();
         }
         return result;
-    }
-
-    private void enterEvents(CartCommand command) {
-        if (command instanceof Hold hold) {
-            for (int index = 0; index < hold.items().size(); index++) {
-                enterEvent(hold.items().get(index).event());
-            }
-            return;
-        }
-        IdList eventIds = IdList.copyOf(command.events());
-        for (int index = 0; index < eventIds.size(); index++) {
-            enterEvent(eventIds.getLong(index));
-        }
     }
 
     private void enterEvent(long eventId) {
@@ -87,13 +77,22 @@ final class PlatformModel {
     long recordSubmission(Command command, long submissionMillis) {
         long latestMillis = 0;
         for (int index = 0; index < command.getKeyCount() && CatalogKeys.isEventKey(command.getKey(index)); index++) {
-            long earlierMillis = submissionMillisByKey.put(command.getKey(index), submissionMillis);
-            if (earlierMillis > submissionMillis) {
-                submissionMillisByKey.put(command.getKey(index), earlierMillis);
-            }
-            latestMillis = Math.max(latestMillis, earlierMillis);
+            latestMillis = Math.max(latestMillis, raiseSubmissionMillis(command.getKey(index), submissionMillis));
         }
         return latestMillis;
+    }
+
+    /** Returns the previous time. */
+    private long raiseSubmissionMillis(long key, long submissionMillis) {
+        long offset = firstEventKey - key;
+        if (offset >= 0 && offset < submissionMillisByOffset.length) {
+            long earlierMillis = submissionMillisByOffset[(int) offset];
+            submissionMillisByOffset[(int) offset] = Math.max(earlierMillis, submissionMillis);
+            return earlierMillis;
+        }
+        long earlierMillis = submissionMillisByKey.get(key);
+        submissionMillisByKey.put(key, Math.max(earlierMillis, submissionMillis));
+        return earlierMillis;
     }
 
     /** Returns the version and the sold seats per section of the most popular events that the run has named, by ID. */
