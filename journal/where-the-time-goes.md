@@ -202,3 +202,8 @@ Pitfalls:
 - Record the steal of every machine. It was under 0.1 cores in a probe, and 4.3 on the same machine half an hour later.
 - These hosts back memory at the first touch and take freed memory back. `-XX:+AlwaysPreTouch` adds 30 to 100 s to a start. The voters had it, except in the first table's restart and from the second table on.
 - The first allocation sample of each thread in a flight recording carries all that the thread has ever allocated. That made the feed's index look like 58% of the allocation.
+
+## Questions for 0.6.0
+
+4. Does the full size hold 600,000 commands/s within twice the limit, 406 ms, through a kill and a restart at the peak, and does the restarted replica serve within 60 s?
+   On one machine, five such states compete for its cores, memory and disk. This takes five voters and one load machine, once before the changes, for profiles, and once after them.
