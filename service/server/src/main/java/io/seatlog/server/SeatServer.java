@@ -19,6 +19,7 @@ import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
 import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.backup.BackupService;
+import io.seatlog.server.catalog.RestoreThreads;
 import io.seatlog.server.catalog.ThreadLaneRunner;
 import io.seatlog.server.connection.ClientSecurity;
 import io.seatlog.server.connection.FrontEndOptions;
@@ -183,6 +184,7 @@ public final class SeatServer implements AutoCloseable {
         Optional<NetworkEmulation> network = config.emulation().map(PeerTransports::createNetworkEmulation);
         var inventory = new Inventory(config.getSeatCount(), config.getCatalogSeats());
         inventory.getCatalog().setLaneRunner(new ThreadLaneRunner());
+        inventory.setRestoreRunner(RestoreThreads::runRestore);
         var history = new HistoryRecorder(
                 inventory.getSeats(),
                 config.emulation().isPresent() || config.getSetting(Setting.STARTUP_HISTORY) != 0);

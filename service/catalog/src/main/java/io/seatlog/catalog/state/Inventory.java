@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class Inventory implements IncrementalStateMachine {
     private final List<RecordTable> tables;
     private final long configuredCapacity;
     private @Nullable Function<Command, byte[]> resultSource;
+    private ObjIntConsumer<Runnable> restoreRunner = (restore, _) -> restore.run();
 
     public Inventory(int seatCount, long catalogSeats) {
         seats = new SeatInventory(seatCount);
@@ -48,6 +50,11 @@ public final class Inventory implements IncrementalStateMachine {
     public void setCorruptionHandler(Consumer<? super CorruptedStateException> handler) {
         seats.setCorruptionHandler(handler::accept);
         catalog.setCorruptionHandler(handler);
+    }
+
+    /** @param runner receives each restore with its number of chunks, and returns once that has ended */
+    public void setRestoreRunner(ObjIntConsumer<Runnable> runner) {
+        restoreRunner = runner;
     }
 
     public Catalog getCatalog() {
@@ -129,7 +136,7 @@ public final class Inventory implements IncrementalStateMachine {
     @Override
     public void restoreSnapshot(List<byte[]> parts) {
         if (RecordChunks.hasRecordFormat(parts)) {
-            IncrementalStateMachine.super.restoreSnapshot(parts);
+            restoreRunner.accept(() -> IncrementalStateMachine.super.restoreSnapshot(parts), parts.size());
         } else {
             seats.restoreSnapshot(parts);
             catalog.restoreSnapshot(List.of());
