@@ -17,6 +17,9 @@ final class PartReader {
     /** One read at a time uses a fraction of a device's bandwidth. Only a restore or a verification reads this much. */
     private static final int MIN_PARALLEL_BYTES = 12 << 20;
 
+    /** A new array per span would double the garbage of a restore. */
+    private static final ThreadLocal<byte[]> SPAN_BUFFER = ThreadLocal.withInitial(() -> new byte[MAX_SPAN_BYTES]);
+
     private record Target(Extent extent, byte[] part, int partOffset) {}
 
     private PartReader() {}
@@ -78,8 +81,9 @@ final class PartReader {
                 disk.read(SNAPSHOT_DATA, offset, first.part, first.partOffset, first.extent.length());
                 return;
             }
-            byte[] buffer = new byte[(int) (span.getLast().extent.getEnd() - offset)];
-            disk.read(SNAPSHOT_DATA, offset, buffer, 0, buffer.length);
+            byte[] buffer = SPAN_BUFFER.get();
+            disk.read(SNAPSHOT_DATA, offset, buffer, 0, (int)
+                    (span.getLast().extent.getEnd() - offset));
             for (Target target : span) {
                 int bufferOffset = (int) (target.extent.offset() - offset);
                 System.arraycopy(buffer, bufferOffset, target.part, target.partOffset, target.extent.length());

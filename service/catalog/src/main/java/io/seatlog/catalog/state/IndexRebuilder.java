@@ -20,6 +20,9 @@ final class IndexRebuilder {
     /** The partitions then take about 3 bytes per cart. More rounds would load each event more often. */
     private static final int ROUND_COUNT = 8;
 
+    /** The items of so many partitioners load most of a partition's events into the cache. */
+    private static final int PREFETCHED_PARTITIONER_COUNT = 2;
+
     private final EventTable events;
     private final CartStore store;
     private final CartCells cells;
@@ -75,17 +78,19 @@ final class IndexRebuilder {
 
     /** Empties the partition, and returns the sum of its values. */
     private long applyPartition(List<CartPartitioner> partitioners, int partition) {
-        partitioners.forEach(partitioner -> takeSeats(partitioner.soldItems[partition]));
+        for (int index = 0; index < partitioners.size(); index++) {
+            takeSeats(partitioners.get(index).soldItems[partition], index < PREFETCHED_PARTITIONER_COUNT);
+        }
         partitioners.forEach(partitioner -> indexOwners(store.soldByOwner, partitioner.soldOwners[partition]));
         partitioners.forEach(partitioner -> indexOwners(store.heldByOwner, partitioner.heldOwners[partition]));
         return checkSum;
     }
 
-    private void takeSeats(LongList soldItems) {
+    private void takeSeats(LongList soldItems, boolean needsPrefetch) {
         long[] items = soldItems.getArray();
         for (int start = 0; start < soldItems.getSize(); start += WINDOW_SIZE) {
             int end = Math.min(soldItems.getSize(), start + WINDOW_SIZE);
-            for (int index = start; index < end; index++) {
+            for (int index = start; needsPrefetch && index < end; index++) {
                 prefetchItem(items[index]);
             }
             prefetching.consumeSum(eventPrefetcher.loadEvents());
