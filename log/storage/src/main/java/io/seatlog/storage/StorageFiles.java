@@ -1,5 +1,8 @@
 package io.seatlog.storage;
 
+import java.io.File;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -21,6 +24,14 @@ public final class StorageFiles {
     /** Returns the names of the log and snapshot files, without those that {@link Quarantine} has renamed. */
     public static List<String> listStorageFiles(Disk disk) {
         return disk.listFiles().stream().filter(StorageFiles::isStorageFile).toList();
+    }
+
+    /** Returns the size of the log's files, with those that await reuse, or 0 if {@code directory} is absent. */
+    public static long countLogBytes(Path directory) {
+        File[] segments = directory.toFile().listFiles((_, name) -> name.startsWith(SEGMENT_PREFIX));
+        return segments == null
+                ? 0
+                : Arrays.stream(segments).mapToLong(File::length).sum();
     }
 
     /** Returns the owners in the intact manifests. */

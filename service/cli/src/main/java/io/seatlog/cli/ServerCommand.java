@@ -43,6 +43,7 @@ final class ServerCommand implements Callable<Integer> {
     private static final long HEAP_BYTES_PER_CHECKPOINT_BYTE = 2;
 
     private volatile @Nullable SeatServer startedServer;
+    private long startupLogBytes;
 
     @Mixin
     private ReplicaOptions replica;
@@ -81,8 +82,10 @@ final class ServerCommand implements Callable<Integer> {
         logIdentity(config, name, host);
         long seatCount = config.getSeatCount() + config.getCatalogSeats();
         Path checkpoint = replica.dataDirectory.resolve(StorageFiles.SNAPSHOT_DATA);
+        startupLogBytes = StorageFiles.countLogBytes(replica.dataDirectory);
         SoftHeapLimit.startAdjusting(
-                () -> estimateStateBytes(seatCount, checkpoint.toFile().length()), this::isServing);
+                () -> estimateStateBytes(seatCount, checkpoint.toFile().length()) + getStartupLogBytes(),
+                this::isServing);
 
         Files.createDirectories(replica.dataDirectory);
         if (confirmation.isGiven) {
@@ -123,6 +126,12 @@ final class ServerCommand implements Callable<Integer> {
         } finally {
             ProcessSupervision.setStopping(true);
         }
+    }
+
+    /** The log yields about its size in stored results and instances. Once the replica serves, a collection has measured them. */
+    private long getStartupLogBytes() {
+        startupLogBytes = isServing() ? 0 : startupLogBytes;
+        return startupLogBytes;
     }
 
     private boolean isServing() {
