@@ -225,6 +225,12 @@ public final class CommandApplier {
             public int size() {
                 return tableParts.size() + stateMachineParts.size();
             }
+
+            // Keeps the class of the state machine's parts, which can shorten their restore.
+            @Override
+            public List<byte[]> subList(int start, int end) {
+                return start == 1 && end == firstChunkIndex ? stateMachineParts : super.subList(start, end);
+            }
         };
     }
 

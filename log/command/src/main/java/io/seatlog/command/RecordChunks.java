@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -36,14 +38,18 @@ public final class RecordChunks {
     }
 
     /** A range of a chunk. */
-    record Block(RecordTable table, int shard, byte[] chunk, int start, int end) {
+    record Block(RecordTable table, int shard, IntPredicate isPartitionNeeded, byte[] chunk, int start, int end) {
         void restoreRecords() {
-            table.restoreBlock(shard, new ByteReader().reset(chunk, start, end));
+            table.restoreBlock(shard, new ByteReader().reset(chunk, start, end), isPartitionNeeded);
         }
     }
 
     /** @throws IllegalArgumentException if {@code chunk} is malformed */
-    static void readBlocks(byte[] chunk, List<RecordTable> tables, Consumer<Block> onBlock) {
+    static void readBlocks(
+            byte[] chunk,
+            List<RecordTable> tables,
+            IntFunction<IntPredicate> selectPartitions,
+            Consumer<Block> onBlock) {
         var input = new ByteReader().reset(chunk, 0, Math.max(0, chunk.length - Integer.BYTES));
         input.expectVarint("the first byte of a record chunk", 0);
         input.expectVarint("record chunk format version", FORMAT_VERSION);
@@ -56,7 +62,13 @@ public final class RecordChunks {
             }
             int shard = Math.toIntExact(input.readVarint());
             int start = input.skipBytes(input.readCount());
-            onBlock.accept(new Block(tables.get((int) tableIndex), shard, chunk, start, input.getPosition()));
+            onBlock.accept(new Block(
+                    tables.get((int) tableIndex),
+                    shard,
+                    selectPartitions.apply((int) tableIndex),
+                    chunk,
+                    start,
+                    input.getPosition()));
         }
     }
 

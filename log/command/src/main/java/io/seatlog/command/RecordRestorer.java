@@ -5,12 +5,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Restores the shards of {@link RecordChunks} on the common pool, while the calling thread reads the next chunks. */
+/** Restores the shards of {@link RecordChunks} on the calling thread's pool or else the common one, while that thread reads the next chunks. */
 final class RecordRestorer {
 
     /** A prime, so that shards with any stride spread over all lanes. Many lanes per thread balance uneven shards. */
@@ -26,20 +30,28 @@ final class RecordRestorer {
 
     private final Queue<CompletableFuture<?>> pendingBatches = new ArrayDeque<>();
 
-    private RecordRestorer() {
+    private final ForkJoinPool pool = Objects.requireNonNullElse(ForkJoinTask.getPool(), ForkJoinPool.commonPool());
+    private final List<byte[]> chunks;
+    private final List<RecordTable> tables;
+    private final RecordParts.PartitionFilter filter;
+
+    private RecordRestorer(List<byte[]> chunks, List<RecordTable> tables) {
+        this.chunks = chunks;
+        this.tables = tables;
+        filter = RecordParts.createFilter(chunks, tables);
         Arrays.fill(laneTasks, CompletableFuture.completedFuture(true));
     }
 
     /** Accesses each chunk once, in order. No other thread uses the tables after the return, or after an exception. */
     static void restoreChunks(List<byte[]> chunks, List<RecordTable> tables) {
+        var restorer = new RecordRestorer(chunks, tables);
         if (chunks.size() <= CHUNKS_PER_BATCH) {
-            chunks.forEach(chunk -> RecordChunks.readBlocks(chunk, tables, Block::restoreRecords));
+            restorer.readBlocks(0, Block::restoreRecords);
             return;
         }
-        var restorer = new RecordRestorer();
         try {
             for (int start = 0; start < chunks.size(); start += CHUNKS_PER_BATCH) {
-                restorer.submitBatch(chunks.subList(start, Math.min(chunks.size(), start + CHUNKS_PER_BATCH)), tables);
+                restorer.submitBatch(start);
                 restorer.awaitBatches(MAX_PENDING_BATCH_COUNT);
             }
         } finally {
@@ -47,19 +59,23 @@ final class RecordRestorer {
         }
     }
 
-    private void submitBatch(List<byte[]> chunks, List<RecordTable> tables) {
+    /** Reads the batch of chunks from {@code start}. */
+    private void readBlocks(int start, Consumer<Block> onBlock) {
+        for (int index = start; index < Math.min(chunks.size(), start + CHUNKS_PER_BATCH); index++) {
+            int chunkIndex = index;
+            RecordChunks.readBlocks(
+                    chunks.get(index), tables, tableIndex -> filter.selectPartitions(chunkIndex, tableIndex), onBlock);
+        }
+    }
+
+    private void submitBatch(int start) {
         List<List<Block>> lanes =
                 Stream.<List<Block>>generate(ArrayList::new).limit(LANE_COUNT).toList();
-        for (byte[] chunk : chunks) {
-            RecordChunks.readBlocks(
-                    chunk,
-                    tables,
-                    block -> lanes.get(block.shard() % LANE_COUNT).add(block));
-        }
+        readBlocks(start, block -> lanes.get(block.shard() % LANE_COUNT).add(block));
         for (int lane = 0; lane < LANE_COUNT; lane++) {
             List<Block> blocks = lanes.get(lane);
             if (!blocks.isEmpty()) {
-                laneTasks[lane] = laneTasks[lane].thenRunAsync(() -> blocks.forEach(Block::restoreRecords));
+                laneTasks[lane] = laneTasks[lane].thenRunAsync(() -> blocks.forEach(Block::restoreRecords), pool);
             }
         }
         pendingBatches.add(CompletableFuture.allOf(laneTasks.clone()));

@@ -1,5 +1,7 @@
 package io.seatlog.command;
 
+import java.util.function.IntPredicate;
+
 /**
  * A map from keys to small records, which tracks its changes. The state machine's thread calls all methods, between commands,
  * except {@link #restoreBlock}.
@@ -63,5 +65,10 @@ public interface RecordTable {
     /** For a table that needs the block's shard. */
     default void restoreBlock(int shard, ByteReader block) {
         restoreBlock(block);
+    }
+
+    /** For a large table, which saves time by skipping the records of the partitions that a later block has whole. */
+    default void restoreBlock(int shard, ByteReader block, IntPredicate isPartitionNeeded) {
+        restoreBlock(shard, block);
     }
 }

@@ -17,6 +17,7 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.RecordChunks;
+import io.seatlog.command.RecordParts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -144,6 +145,42 @@ class CatalogPropertyTest {
             Catalog restored = createCatalog();
             restored.restoreSnapshot(parts);
             for (Step step : steps.subList(restoreIndex, steps.size())) {
+                executeStep(restored, step, seed);
+            }
+        }
+    }
+
+    @Test
+    void aRestoreMayOmitTheChangesThatPrecedeEachPartitionsImage() {
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            var random = new SplittableRandom(seed);
+            List<Step> steps = drawHistory(seed);
+            long[] watermarks = computeWatermarks(steps);
+            Catalog catalog = createCatalog();
+            Catalog restored = createCatalog();
+            catalog.growTables(1L << (16 + seed % 6));
+            restored.growTables(1L << (16 + seed % 6));
+            var images = new RecordChunks(catalog.getRecordTables());
+            int[] imageSteps = random.ints(images.getPartitionCount(), 0, COMMAND_COUNT / 2)
+                    .toArray();
+            int[] imageIndexes = new int[imageSteps.length];
+            List<byte[]> parts = new ArrayList<>();
+            for (int index = 0; index < COMMAND_COUNT / 2; index++) {
+                catalog.onWatermarkAdvanced(watermarks[index]);
+                executeStep(catalog, steps.get(index), seed);
+                for (int partition = 0; partition < imageSteps.length; partition++) {
+                    if (imageSteps[partition] == index) {
+                        imageIndexes[partition] = parts.size();
+                        images.writePartition(partition);
+                        parts.addAll(images.takeChunks());
+                    }
+                }
+                if (index == COMMAND_COUNT / 2 - 1 || random.nextInt(40) == 0) {
+                    parts.addAll(takeChanges(catalog));
+                }
+            }
+            restored.restoreSnapshot(new RecordParts(parts, imageIndexes));
+            for (Step step : steps.subList(COMMAND_COUNT / 2, steps.size())) {
                 executeStep(restored, step, seed);
             }
         }

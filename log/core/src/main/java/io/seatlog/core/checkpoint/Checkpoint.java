@@ -106,8 +106,7 @@ public record Checkpoint(
         return header.withParts(
                 records.partitionCount() == 0
                         ? applierParts
-                        : CommandApplier.joinParts(
-                                applierParts, new ChunkContents(records.listChunksForRestore(), reader)));
+                        : CommandApplier.joinParts(applierParts, records.loadParts(reader)));
     }
 
     public byte[] encodeManifest() {

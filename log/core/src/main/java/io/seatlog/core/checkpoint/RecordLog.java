@@ -4,12 +4,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.RecordParts;
 import io.seatlog.command.chunk.Chunk;
+import io.seatlog.command.chunk.ChunkContents;
+import io.seatlog.command.chunk.ChunkReader;
 import io.seatlog.core.execution.CapturePlan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -80,11 +85,31 @@ public record RecordLog(int partitionCount, List<Image> images, List<Delta> delt
      * the earlier states, which fitted the heap. With all images first, it would hold old and new records together.
      */
     public List<Chunk> listChunksForRestore() {
+        return orderChunks((_, _) -> {});
+    }
+
+    /** Returns the contents of {@link #listChunksForRestore}, which are read on demand. */
+    RecordParts loadParts(ChunkReader reader) {
+        int[] imageIndexes = new int[partitionCount];
+        Arrays.fill(imageIndexes, Integer.MAX_VALUE);
+        List<Chunk> chunks = orderChunks((image, chunkIndex) -> {
+            for (int partition = image.firstPartition; partition < image.endPartition; partition++) {
+                imageIndexes[partition] = Math.min(imageIndexes[partition], chunkIndex);
+            }
+        });
+        return new RecordParts(new ChunkContents(chunks, reader), imageIndexes);
+    }
+
+    /** @param onImage also receives the index of the image's first chunk */
+    private List<Chunk> orderChunks(ObjIntConsumer<Image> onImage) {
         Map<Integer, List<Image>> imagesByDelta = images.stream()
                 .collect(Collectors.groupingBy(image -> Math.max(0, findLastDeltaFrom(deltas, image.watermark))));
         List<Chunk> chunks = new ArrayList<>();
         for (int index = 0; index < Math.max(1, deltas.size()); index++) {
-            imagesByDelta.getOrDefault(index, List.of()).forEach(image -> chunks.addAll(image.chunks));
+            for (Image image : imagesByDelta.getOrDefault(index, List.of())) {
+                onImage.accept(image, chunks.size());
+                chunks.addAll(image.chunks);
+            }
             chunks.addAll(deltas.isEmpty() ? List.of() : deltas.get(index).chunks);
         }
         return chunks;

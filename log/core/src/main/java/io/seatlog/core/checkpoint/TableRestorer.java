@@ -154,5 +154,10 @@ public final class TableRestorer {
             checkState(isComplete, "the deduplication table is incomplete");
             return storedParts.size() + restoredParts.size();
         }
+
+        @Override
+        public List<byte[]> subList(int start, int end) {
+            return end <= storedParts.size() ? storedParts.subList(start, end) : super.subList(start, end);
+        }
     }
 }

@@ -79,8 +79,11 @@ class IncrementalCheckpointTest extends Scenario {
         long changedBytes = (60L * 100 + commandCount - initialCount) * RECORD_BYTES;
         assertThat(changedBytes).isGreaterThan(STATE_BYTES);
         assertThat(getReplica(R0).chunks.getWrittenBytes() - initialBytes).isLessThan(changedBytes * 5 / 2);
+        var restored = new IncrementalHistories();
+        getReplica(R0).createStateMachine = () -> restored;
         restartReplicas(R0);
         assertEqualStates(R0);
+        assertThat(restored.getSkippedCount()).isGreaterThan(RECORD_COUNT / 4);
     }
 
     @Test

@@ -8,12 +8,14 @@ import io.seatlog.command.RecordTable;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /** Each key's history is a record. */
 public final class IncrementalHistories extends HistoryStateMachine implements IncrementalStateMachine, RecordTable {
     private static final int PARTITION_COUNT = 256;
 
     private final NavigableSet<Long> changedKeys = new TreeSet<>();
+    private int skippedCount;
 
     @Override
     public void execute(Command command, long timestampMicros, ByteWriter result) {
@@ -72,5 +74,20 @@ public final class IncrementalHistories extends HistoryStateMachine implements I
     @Override
     public void restoreBlock(ByteReader block) {
         restoreHistory(block);
+    }
+
+    @Override
+    public void restoreBlock(int shard, ByteReader block, IntPredicate isPartitionNeeded) {
+        byte[] record = block.readBytes(block.getRemaining());
+        if (isPartitionNeeded.test(Math.floorMod(ByteReader.wrap(record).readVarint(), PARTITION_COUNT))) {
+            restoreBlock(ByteReader.wrap(record));
+        } else {
+            skippedCount++;
+        }
+    }
+
+    /** Returns the number of records that restores did not need. */
+    public int getSkippedCount() {
+        return skippedCount;
     }
 }

@@ -114,6 +114,15 @@ final class CartIndex {
         return match != 0;
     }
 
+    /** For a restore: sizes an unused segment for as many entries as the previous one has, which saves a rehash per doubling. */
+    void presizeSegment(int hash) {
+        int segmentIndex = getSegmentIndex(hash);
+        if (segments[segmentIndex] == emptySegment) {
+            long entryCount = Parity.getLong(segments[Segments.getPreviousSegment(segmentIndex, segments.length)], 0);
+            resizeSegment(segmentIndex, Segments.computeCapacity(entryCount, MIN_CAPACITY, segmentIndex));
+        }
+    }
+
     void addEntry(int hash, int slot) {
         int segmentIndex = getSegmentIndex(hash);
         long[] segment = segments[segmentIndex];

@@ -44,12 +44,10 @@ final class CartRecords {
     }
 
     /**
-     * Reads a record, and returns the ID of its first item's event, whose slot the caller must add to that item. For a tombstone,
+     * Reads a record after its header and its cart's ID, and returns the ID of its first item's event, whose slot the caller must add to that item. For a tombstone,
      * reads only the key and returns 0.
      */
-    static long readRecord(ByteReader input, Cart cart, EventTable events) {
-        int header = input.readByte();
-        cart.cartId = input.readVarint();
+    static long readRecord(ByteReader input, int header, Cart cart, EventTable events) {
         cart.createdAtMs = input.readUnsigned(TIME_BYTES);
         if (header == TOMBSTONE) {
             return 0;
@@ -68,5 +66,19 @@ final class CartRecords {
             cart.items[index] = eventSlot << PackedItem.EVENT_SHIFT | input.readUnsigned(ITEM_BYTES);
         }
         return firstEventId;
+    }
+
+    /** Advances {@code input} like {@link #readRecord}. */
+    static void skipRecord(ByteReader input, int header) {
+        input.skipBytes(TIME_BYTES);
+        if (header == TOMBSTONE) {
+            return;
+        }
+        CartState state = STATES[header & STATE_MASK];
+        input.skipVarints(state == CartState.HELD ? 4 : state == CartState.SOLD || state == CartState.REFUNDED ? 2 : 3);
+        for (int count = input.readCount(); count > 0; count--) {
+            input.skipVarints(1);
+            input.skipBytes(ITEM_BYTES);
+        }
     }
 }

@@ -6,6 +6,7 @@ import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.state.CartCells.FreeSlots;
 import io.seatlog.command.ByteReader;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** Restores the carts of one shard, while other threads restore the others. The {@link IndexRebuilder} adds them to their owners. */
 final class CartRestorer {
@@ -29,16 +30,23 @@ final class CartRestorer {
         cells = store.cells;
         cartsById = store.cartsById;
         this.events = events;
+        Arrays.setAll(carts, _ -> new Cart());
     }
 
-    void restoreBlock(ByteReader block) {
+    void restoreBlock(ByteReader block, int partitionCount, IntPredicate isPartitionNeeded) {
         while (block.getRemaining() > 0) {
             int count = 0;
-            for (; count < WINDOW_SIZE && block.getRemaining() > 0; count++) {
-                if (carts[count] == null) {
-                    carts[count] = new Cart();
+            while (count < WINDOW_SIZE && block.getRemaining() > 0) {
+                int header = block.readByte();
+                long cartId = block.readVarint();
+                hashes[count] = CatalogKeys.hashId(cartId);
+                if (isPartitionNeeded.test(hashes[count] & (partitionCount - 1))) {
+                    carts[count].cartId = cartId;
+                    firstEventIds[count] = CartRecords.readRecord(block, header, carts[count], events);
+                    count++;
+                } else {
+                    CartRecords.skipRecord(block, header);
                 }
-                firstEventIds[count] = CartRecords.readRecord(block, carts[count], events);
             }
             prefetchRecords(count);
             for (int index = 0; index < count; index++) {
@@ -50,16 +58,20 @@ final class CartRestorer {
     private void prefetchRecords(int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            hashes[index] = CatalogKeys.hashId(carts[index].cartId);
             sum += events.loadSlot(firstEventIds[index]);
         }
         sum += cartsById.loadEntries(hashes, count);
+        int matchedBits = 0;
         for (int index = 0; index < count; index++) {
             matchedSlots[index] = CartIndex.getSlot(cartsById.findMatch(hashes[index], 0));
+            matchedBits |= matchedSlots[index];
         }
-        sum += cells.loadCells(matchedSlots, count) + cells.loadFreeCells(freeSlots, count);
-        for (int index = 0; index < count; index++) {
-            sum += cells.loadExtension(matchedSlots[index]);
+        // An image has only new carts, and most of them get the next cell of a new page.
+        if (matchedBits != 0) {
+            sum += cells.loadCells(matchedSlots, count) + cells.loadFreeCells(freeSlots, count);
+            for (int index = 0; index < count; index++) {
+                sum += cells.loadExtension(matchedSlots[index]);
+            }
         }
         prefetching.consumeSum(sum);
         Arrays.fill(insertedHashBits, 0);
@@ -79,6 +91,7 @@ final class CartRestorer {
         cart.items[0] |= (long) events.getOrCreateSlot(firstEventIds[index]) << PackedItem.EVENT_SHIFT;
         if (cart.slot == 0) {
             cells.insertCart(cart, freeSlots);
+            cartsById.presizeSegment(hash);
             cartsById.addEntry(hash, cart.slot);
             insertedHashBits[getFilterWord(hash)] |= getFilterBit(hash);
         } else {

@@ -7,6 +7,7 @@ import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.RecordTable;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,17 +140,17 @@ final class CartTable implements RecordTable {
 
     @Override
     public void restoreBlock(ByteReader block) {
-        restoreBlock(0, block);
+        restoreBlock(0, block, _ -> true);
     }
 
     @Override
-    public void restoreBlock(int shard, ByteReader block) {
+    public void restoreBlock(int shard, ByteReader block, IntPredicate isPartitionNeeded) {
         CartRestorer restorer = restorers[shard];
         if (restorer == null) {
             restorer = new CartRestorer(store, events);
             restorers[shard] = restorer;
         }
-        restorer.restoreBlock(block);
+        restorer.restoreBlock(block, partitionCount, isPartitionNeeded);
     }
 
     void finishRestore() {

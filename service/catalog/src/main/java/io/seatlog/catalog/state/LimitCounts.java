@@ -359,6 +359,11 @@ final class LimitCounts implements RecordTable {
 
     @Override
     public void restoreBlock(ByteReader block) {
+        restoreBlock(0, block, _ -> true);
+    }
+
+    @Override
+    public void restoreBlock(int shard, ByteReader block, IntPredicate isPartitionNeeded) {
         long[] owners = new long[Prefetching.WINDOW_SIZE];
         int[] ownerHashes = new int[owners.length];
         int[] groupSlots = new int[owners.length];
@@ -366,25 +371,37 @@ final class LimitCounts implements RecordTable {
 
         while (block.getRemaining() > 0) {
             int count = 0;
-            for (; count < owners.length && block.getRemaining() > 0; count++) {
+            while (count < owners.length && block.getRemaining() > 0) {
                 owners[count] = block.readVarint();
                 ownerHashes[count] = CatalogKeys.hashId(owners[count]);
-                groupSlots[count] = groups.getOrCreateSlot(block.readSignedVarint());
-                boughtCounts[count] = (int) block.readVarint();
+                if (isPartitionNeeded.test(ownerHashes[count] & (segments.length - 1) & (partitionCount - 1))) {
+                    groupSlots[count] = groups.getOrCreateSlot(block.readSignedVarint());
+                    boughtCounts[count++] = (int) block.readVarint();
+                } else {
+                    block.skipVarints(2);
+                }
             }
             prefetching.consumeSum(loadEntries(ownerHashes, groupSlots, count));
             for (int index = 0; index < count; index++) {
                 if (groups.isObsolete(groupSlots[index])) {
                     continue;
                 }
-                if (isFull(getSegmentIndex(owners[index]))) {
-                    removeObsoleteCounts(segments[getSegmentIndex(owners[index])]);
-                }
+                prepareSegment(getSegmentIndex(owners[index]));
                 changeEntry(
                         owners[index],
                         groupSlots[index],
                         boughtCounts[index] - getBoughtCount(owners[index], groupSlots[index]));
             }
+        }
+    }
+
+    /** Avoids a rehash in a restore; see {@link CartIndex#presizeSegment}. */
+    private void prepareSegment(int segmentIndex) {
+        if (segments[segmentIndex] == emptySegment) {
+            long entryCount = Parity.getLong(segments[Segments.getPreviousSegment(segmentIndex, segments.length)], 0);
+            resizeSegment(segmentIndex, Segments.computeCapacity(entryCount, MIN_CAPACITY, segmentIndex));
+        } else if (isFull(segmentIndex)) {
+            removeObsoleteCounts(segments[segmentIndex]);
         }
     }
 }

@@ -25,6 +25,20 @@ final class Segments {
         return 100 * (entryCount + 1) > (long) capacity * (MIN_LOAD_PERCENT + segmentIndex * 7 % LOAD_PERCENT_RANGE);
     }
 
+    /** Returns the least power of two that holds {@code entryCount} entries. */
+    static int computeCapacity(long entryCount, int minCapacity, int segmentIndex) {
+        int capacity = minCapacity;
+        while (isFull(entryCount, capacity, segmentIndex)) {
+            capacity *= 2;
+        }
+        return capacity;
+    }
+
+    /** Returns the segment whose image a restoring thread has usually inserted before that of {@code segmentIndex}. */
+    static int getPreviousSegment(int segmentIndex, int segmentCount) {
+        return (segmentIndex - SHARD_COUNT) & (segmentCount - 1);
+    }
+
     /** Whether half of {@code capacity} would do. */
     static boolean isSparse(long entryCount, int capacity) {
         return capacity >= MIN_SHRINKING_CAPACITY && entryCount < capacity / 8;
