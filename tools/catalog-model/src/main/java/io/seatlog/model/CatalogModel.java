@@ -169,10 +169,10 @@ public final class CatalogModel {
     }
 
     private void nameEvent(long eventId) {
-        ModelEvent event = events.eventsById.get(eventId);
+        ModelEvent event = events.findEvent(eventId);
         if (event == null) {
             loadEvent.accept(eventId);
-            event = events.eventsById.get(eventId);
+            event = events.findEvent(eventId);
         }
         if (event != null) {
             namedEvents.add(event);
@@ -492,8 +492,8 @@ public final class CatalogModel {
     }
 
     private void exchangeItems(Exchange exchange, ModelCart cart) {
-        List<Line> lines = new ArrayList<>(
-                cart.streamLines().filter(line -> !line.isActive()).toList());
+        List<Line> lines = new ArrayList<>(Arrays.asList(cart.getLines()));
+        lines.removeIf(Line::isActive);
         for (int index = 0; index < exchange.items().size(); index++) {
             Item item = exchange.items().get(index);
             for (Line line : lines) {
@@ -502,7 +502,9 @@ public final class CatalogModel {
                 }
             }
         }
-        List<Item> keptItems = lines.stream().map(Line::createItem).toList();
+        List<Item> keptItems = lines.isEmpty()
+                ? List.of()
+                : lines.stream().map(Line::createItem).toList();
         if (countSeats(keptItems) + countSeats(exchange.items()) > CatalogLimits.MAX_CART_SEATS
                 || Item.listEvents(keptItems).size()
                                 + Item.listEvents(exchange.items()).size()
@@ -530,6 +532,10 @@ public final class CatalogModel {
     }
 
     private static int countSeats(List<Item> items) {
-        return items.stream().mapToInt(Item::count).sum();
+        int count = 0;
+        for (Item item : items) {
+            count += item.count();
+        }
+        return count;
     }
 }

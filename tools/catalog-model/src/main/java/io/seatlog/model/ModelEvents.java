@@ -19,10 +19,17 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The events and limit groups of the model, and the commands on them. */
 final class ModelEvents {
-    final Long2ObjectHashMap<ModelEvent> eventsById = new Long2ObjectHashMap<>();
+    private static final int CACHE_SIZE = 4_096;
+
+    private final Long2ObjectHashMap<ModelEvent> eventsById = new Long2ObjectHashMap<>();
+
+    /** By the low bits of the ID. A cart looks up dozens of events. */
+    private final @Nullable ModelEvent[] cachedEvents = new ModelEvent[CACHE_SIZE];
+
     final ModelHolds holds = new ModelHolds();
     private final Map<Long, ModelGroup> groupsById = new HashMap<>();
     private long unreservedSeats;
@@ -34,8 +41,19 @@ final class ModelEvents {
         unreservedSeats = capacitySeats;
     }
 
+    @Nullable
+    ModelEvent findEvent(long eventId) {
+        int index = (int) eventId & (CACHE_SIZE - 1);
+        ModelEvent event = cachedEvents[index];
+        if (event == null || event.id != eventId) {
+            event = eventsById.get(eventId);
+            cachedEvents[index] = event;
+        }
+        return event;
+    }
+
     ModelEvent getEvent(long eventId) {
-        ModelEvent event = eventsById.get(eventId);
+        ModelEvent event = findEvent(eventId);
         if (event == null) {
             throw new Rejection(CatalogStatus.EVENT_NOT_FOUND, eventId);
         }

@@ -98,14 +98,14 @@ final class ModelSection {
         if (channel.isEmpty()) {
             lowestFreeSeat = seat < 0 ? capacity : seat;
         }
-        while (seat >= 0) {
+        while (seat >= 0 && count > 1) {
             int end = Math.min(SeatBits.findNext(free, seat, false), findRowEnd(seat));
             if (end - seat >= count) {
                 return seat;
             }
             seat = SeatBits.findNext(free, end, true);
         }
-        return -1;
+        return seat;
     }
 
     private int findRowEnd(int seat) {
