@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageOrBuilder;
+import io.seatlog.api.CartItem;
 import io.seatlog.api.SectionMapInfo;
 import io.seatlog.server.http.JsonCodec;
 import io.seatlog.server.submission.InvalidInputException;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -30,6 +32,11 @@ public final class CatalogJson {
 
     /** The default of 0 is valid, so an omission would select the wrong seats. */
     private static final String REQUIRED_FIELD = "section";
+
+    private static final SerializedString EVENT_NAME = new SerializedString("event");
+    private static final SerializedString SECTION_NAME = new SerializedString("section");
+    private static final SerializedString FIRST_SEAT_NAME = new SerializedString("firstSeat");
+    private static final SerializedString COUNT_NAME = new SerializedString("count");
 
     private CatalogJson() {}
 
@@ -172,6 +179,7 @@ public final class CatalogJson {
             case Number number -> json.writeNumber(number.longValue());
             case String text -> json.writeString(text);
             case EnumValueDescriptor constant -> json.writeString(constant.getName());
+            case CartItem item -> writeItem(json, item);
             case Message child -> {
                 json.writeStartObject();
                 writeFields(json, child);
@@ -179,6 +187,18 @@ public final class CatalogJson {
             }
             default -> throw new IllegalArgumentException(value.getClass() + " has no JSON form");
         }
+    }
+
+    /** A cart can have dozens, and reflection would take most of its response's time. */
+    private static void writeItem(JsonGenerator json, CartItem item) {
+        json.writeStartObject();
+        JsonCodec.writeLong(json.writeName(EVENT_NAME), item.getEvent());
+        json.writeName(SECTION_NAME).writeNumber(item.getSection());
+        if (item.hasFirstSeat()) {
+            json.writeName(FIRST_SEAT_NAME).writeNumber(item.getFirstSeat());
+        }
+        json.writeName(COUNT_NAME).writeNumber(item.getCount());
+        json.writeEndObject();
     }
 
     /** Returns one letter per seat: F for free, H for held, S for sold and B for blocked. */
