@@ -8,7 +8,6 @@ import io.seatlog.catalog.ResultCodec;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.mapping.ResponseMapper;
-import io.seatlog.mapping.ResponseWriter;
 import io.seatlog.mapping.ValueMapper;
 import io.seatlog.server.submission.OutcomeDecoder;
 

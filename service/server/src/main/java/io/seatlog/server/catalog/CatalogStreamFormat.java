@@ -13,7 +13,6 @@ import io.seatlog.catalog.CommandCodec;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.CommandLog;
-import io.seatlog.mapping.CartRequestReader;
 import io.seatlog.server.access.Caller;
 import io.seatlog.server.submission.InvalidInputException;
 import io.seatlog.server.submission.RequestIds;

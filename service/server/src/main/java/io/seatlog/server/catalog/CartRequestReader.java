@@ -1,4 +1,4 @@
-package io.seatlog.mapping;
+package io.seatlog.server.catalog;
 
 import com.google.protobuf.WireFormat;
 import io.seatlog.api.CartItem;
@@ -17,6 +17,7 @@ import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.IdList;
 import io.seatlog.catalog.Item;
 import io.seatlog.command.ByteReader;
+import io.seatlog.mapping.RequestMapper;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Reads an encoded {@link CatalogRequest} on a cart without protobuf's objects, if it is valid and has its fields in order, as protobuf's
  * libraries write them. The generated parser and {@link RequestMapper} handle all else, and describe every error. Not thread-safe.
  */
-public final class CartRequestReader {
+final class CartRequestReader {
     // The same in all messages on a cart that have them.
     private static final int CART_ID = CatalogRequest.Exchange.CART_ID_FIELD_NUMBER;
     private static final int OWNER = CatalogRequest.Exchange.OWNER_FIELD_NUMBER;
@@ -42,7 +43,8 @@ public final class CartRequestReader {
     private byte[] message = {};
 
     /** Returns null unless the {@code byteCount} bytes at {@code offset} are such a request. */
-    public @Nullable CartCommand tryReadCommand(byte[] source, int offset, int byteCount) {
+    @Nullable
+    CartCommand tryReadCommand(byte[] source, int offset, int byteCount) {
         message = source;
         input.reset(source, offset, offset + byteCount);
         try {

@@ -1,4 +1,4 @@
-package io.seatlog.mapping;
+package io.seatlog.server.catalog;
 
 import com.google.protobuf.WireFormat;
 import io.seatlog.api.CartItem;
@@ -8,14 +8,16 @@ import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogResult.CartResult;
 import io.seatlog.catalog.Item;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.mapping.ResponseMapper;
+import io.seatlog.mapping.ValueMapper;
 import java.util.List;
 
 /** Encodes what {@link ResponseMapper#toResponse} returns, and needs none of protobuf's objects for a cart. */
-public final class ResponseWriter {
+final class ResponseWriter {
     private ResponseWriter() {}
 
     /** Appends the fields of the {@link CatalogResponse} for {@code result}. */
-    public static void writeResponse(ByteWriter output, CatalogResult result) {
+    static void writeResponse(ByteWriter output, CatalogResult result) {
         if (!(result instanceof CartResult cart) || !cart.scannedEvents().isEmpty()) {
             byte[] bytes = ResponseMapper.toResponse(result).build().toByteArray();
             output.writeBytes(bytes, 0, bytes.length);

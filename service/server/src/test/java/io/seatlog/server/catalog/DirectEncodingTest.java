@@ -1,4 +1,4 @@
-package io.seatlog.mapping;
+package io.seatlog.server.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +11,8 @@ import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.Item;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.mapping.RequestMapper;
+import io.seatlog.mapping.ResponseMapper;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
