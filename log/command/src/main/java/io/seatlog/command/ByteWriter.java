@@ -45,27 +45,30 @@ public final class ByteWriter {
         if (value >>> 7 == 0) {
             writeByte((int) value);
         } else {
-            writeLongVarint(value);
+            writeUnpredictableVarint(value);
         }
     }
 
-    /** Writing a whole word avoids a mispredicted branch on the length. */
-    private void writeLongVarint(long value) {
+    /** Like {@link #writeVarint}, and faster if some values have one byte and others more. Writing a whole word avoids a mispredicted branch. */
+    public void writeUnpredictableVarint(long value) {
         ensureCapacity(MAX_VARINT_BYTES);
         long word = Long.expand(value, ~VARINT_CONTINUATION_BITS);
-        long remainder = value >>> (7 * Long.BYTES);
-        if (remainder == 0) {
-            int lastIndex = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word)) >>> 3;
-            long continuationBits = VARINT_CONTINUATION_BITS & ((1L << (Byte.SIZE * lastIndex)) - 1);
-            LONG_VIEW.set(data, length, Long.reverseBytes(word | continuationBits));
-            length += lastIndex + 1;
-        } else {
-            LONG_VIEW.set(data, length, Long.reverseBytes(word | VARINT_CONTINUATION_BITS));
-            // The top bit of the value is also the ninth byte's continuation bit.
-            data[length + Long.BYTES] = (byte) remainder;
-            data[length + Long.BYTES + 1] = 1;
-            length += Long.BYTES + 1 + (int) (remainder >>> 7);
+        if (value >>> (7 * Long.BYTES) != 0) {
+            writeLongVarint(word, value >>> (7 * Long.BYTES));
+            return;
         }
+        int lastIndex = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) >>> 3;
+        long continuationBits = VARINT_CONTINUATION_BITS & ((1L << (Byte.SIZE * lastIndex)) - 1);
+        LONG_VIEW.set(data, length, Long.reverseBytes(word | continuationBits));
+        length += lastIndex + 1;
+    }
+
+    private void writeLongVarint(long firstWord, long remainder) {
+        LONG_VIEW.set(data, length, Long.reverseBytes(firstWord | VARINT_CONTINUATION_BITS));
+        // The top bit of the value is also the ninth byte's continuation bit.
+        data[length + Long.BYTES] = (byte) remainder;
+        data[length + Long.BYTES + 1] = 1;
+        length += Long.BYTES + 1 + (int) (remainder >>> 7);
     }
 
     /** Writes a zigzag varint, which is short for small values of either sign. */

@@ -70,6 +70,16 @@ public final class Results {
         return OUTCOMES[outcomes[start + entry]];
     }
 
+    /** Returns the array of all results, which must not be modified. */
+    public byte[] getData() {
+        return data;
+    }
+
+    /** Returns the start in {@link #getData} of the result of {@code entry}, which is the end of the previous one. */
+    public int getResultOffset(int entry) {
+        return resultOffsets[start + entry];
+    }
+
     /** Points {@code reader} at the result of {@code entry}, and returns it. */
     public ByteReader readResult(int entry, ByteReader reader) {
         return reader.reset(data, resultOffsets[start + entry], resultOffsets[start + entry + 1]);

@@ -1,5 +1,6 @@
 package io.seatlog.feed;
 
+import java.util.stream.Stream;
 import io.seatlog.command.ByteReader;
 
 /** Presents the changes of a {@link ChangeBlock} one at a time. Not thread-safe. */
@@ -36,24 +37,55 @@ public final class BlockReader extends EncodedChange {
     /** Returns false after the last change. */
     public boolean moveToNext() {
         while (shapes.getRemaining() > 0) {
-            int shape = (int) shapes.readVarint();
-            if ((shape & ChangeBlock.NEW_RUN_FLAG) != 0) {
-                timestampMicros = runs.readVarint();
-                timestampMillis = timestampMicros / 1000;
-                rankMicros = timestampMicros + runs.readVarint();
-                maxLagMillis = runs.readSignedVarint();
-            }
-            isSuccessful = (shape & ChangeBlock.SUCCESS_FLAG) != 0;
-            if (isSuccessful) {
-                loadSuccessfulChange(shape);
-                return true;
-            }
-            if (hasTransients) {
-                loadFailedCommand();
+            if (loadCommand()) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns false for a failed command of which the block has only the shape. */
+    private boolean loadCommand() {
+        int shape = (int) shapes.readVarint();
+        if ((shape & ChangeBlock.NEW_RUN_FLAG) != 0) {
+            timestampMicros = runs.readVarint();
+            timestampMillis = timestampMicros / 1000;
+            rankMicros = timestampMicros + runs.readVarint();
+            maxLagMillis = runs.readSignedVarint();
+        }
+        isSuccessful = (shape & ChangeBlock.SUCCESS_FLAG) != 0;
+        if (isSuccessful) {
+            loadSuccessfulChange(shape);
+        } else if (hasTransients) {
+            loadFailedCommand();
+        }
+        return isSuccessful || hasTransients;
+    }
+
+    /** Stops before the first command of a higher rank, which starts a run. Returns the number of successful commands that it has passed. */
+    int skipRanksThrough(long maxRankMicros) {
+        int changeCount = 0;
+        while (shapes.getRemaining() > 0 && peekRankMicros() <= maxRankMicros) {
+            var _ = loadCommand();
+            changeCount += isSuccessful ? 1 : 0;
+        }
+        return changeCount;
+    }
+
+    private long peekRankMicros() {
+        if ((columns[ChangeBlock.SHAPES][shapes.getPosition()] & ChangeBlock.NEW_RUN_FLAG) == 0) {
+            return rankMicros;
+        }
+        ByteReader run = ByteReader.wrap(columns[ChangeBlock.RUNS]);
+        run.skipBytes(runs.getPosition());
+        return run.readVarint() + run.readVarint();
+    }
+
+    /** Returns the offset of the next command in each column. */
+    int[] listPositions() {
+        return Stream.of(shapes, runs, requestAges, requestBits, keys, payloads, results, transients)
+                .mapToInt(ByteReader::getPosition)
+                .toArray();
     }
 
     private void loadSuccessfulChange(int shape) {

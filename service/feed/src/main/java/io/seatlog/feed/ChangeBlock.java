@@ -1,5 +1,6 @@
 package io.seatlog.feed;
 
+import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.command.ByteWriter;
@@ -94,14 +95,18 @@ public record ChangeBlock(long afterMicros, long throughMicros, int changeCount,
         if (minAfterMicros <= afterMicros && throughMicros <= maxThroughMicros) {
             return this;
         }
-        var builder = new BlockBuilder();
-        for (var reader = new BlockReader(this); reader.moveToNext() && reader.getRankMicros() <= maxThroughMicros; ) {
-            if (reader.getRankMicros() > minAfterMicros) {
-                builder.addChange(reader, reader.areKeysStored());
-            }
-        }
-        ChangeBlock part =
-                builder.buildBlock(Math.max(afterMicros, minAfterMicros), Math.min(throughMicros, maxThroughMicros));
+        var reader = new BlockReader(this);
+        reader.skipRanksThrough(minAfterMicros);
+        int[] starts = reader.listPositions();
+        int partChangeCount = reader.skipRanksThrough(maxThroughMicros);
+        int[] ends = reader.listPositions();
+        byte[][] partColumns = new byte[COLUMN_COUNT][];
+        Arrays.setAll(partColumns, column -> Arrays.copyOfRange(columns[column], starts[column], ends[column]));
+        var part = new ChangeBlock(
+                Math.max(afterMicros, minAfterMicros),
+                Math.min(throughMicros, maxThroughMicros),
+                partChangeCount,
+                partColumns);
         return columns[TRANSIENTS].length == 0 ? part.selectStoredPart() : part;
     }
 }

@@ -1,5 +1,7 @@
 package io.seatlog.feed;
 
+import io.seatlog.command.Command;
+import org.agrona.collections.IntArrayList;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Multiset;
@@ -41,11 +43,10 @@ final class ChangeSequencer implements ExecutionListener {
     private static final Comparator<Group> FEED_ORDER =
             Comparator.comparingLong(Group::rankMicros).thenComparingLong(Group::sequence);
 
-    private final ChangeSchema schema;
-    private final ExecutedChange change;
+    private final InstanceEncoder encoder;
     private final Consumer<ChangeBlock> output;
     private final BlockBuilder builder = new BlockBuilder();
-    private final Map<Long, BlockBuilder> raisedBuildersByRank = new HashMap<>();
+    private final Map<Long, IntArrayList> raisedIndexesByRank = new HashMap<>();
     private final NavigableSet<Group> pendingGroups = new TreeSet<>(FEED_ORDER);
     /** The pending groups whose keys are not in {@link #ranks}. */
     private final NavigableSet<Group> unindexedGroups = new TreeSet<>(FEED_ORDER);
@@ -56,6 +57,10 @@ final class ChangeSequencer implements ExecutionListener {
     private final CompleteTimes completeTimes = new CompleteTimes();
 
     private KeyRanks ranks = new KeyRanks();
+
+    /** Of the commands of one instance whose rank is its timestamp. */
+    private int[] unraisedIndexes = {};
+
     private long nextSequence;
     private long watermarkMicros;
     private long emittedMicros;
@@ -63,8 +68,7 @@ final class ChangeSequencer implements ExecutionListener {
 
     /** @param output gets adjacent blocks, except that a snapshot causes a gap, followed by a block with an empty range */
     ChangeSequencer(ChangeSchema schema, Consumer<ChangeBlock> output) {
-        this.schema = schema;
-        change = new ExecutedChange(schema);
+        encoder = new InstanceEncoder(schema);
         this.output = output;
     }
 
@@ -90,22 +94,35 @@ final class ChangeSequencer implements ExecutionListener {
                 timestampMicros,
                 watermarkMicros);
         indexGroupsAbove(timestampMicros);
-        change.loadInstance(timestampMicros, batch, results);
-        while (change.moveToNext()) {
-            long rankMicros = ranks.computeRank(change, timestampMicros);
-            change.rankMicros = rankMicros;
-            if (rankMicros == timestampMicros) {
-                builder.addChange(change, schema.areKeysNeeded(change));
-            } else {
-                ranks.addRank(change, rankMicros);
-                raisedBuildersByRank
-                        .computeIfAbsent(rankMicros, _ -> new BlockBuilder())
-                        .addChange(change, schema.areKeysNeeded(change));
+        int commandCount = encoder.loadInstance(timestampMicros, batch, results);
+        if (unraisedIndexes.length < commandCount) {
+            unraisedIndexes = new int[2 * commandCount];
+        }
+        boolean canBeRaised = ranks.hasRankAbove(timestampMicros);
+        int unraisedCount = 0;
+        for (int index = 0; index < commandCount; index++) {
+            if (!canBeRaised || !raiseRank(index, timestampMicros)) {
+                unraisedIndexes[unraisedCount++] = index;
             }
         }
-        raisedBuildersByRank.forEach((rankMicros, changes) -> addGroup(rankMicros, changes));
-        raisedBuildersByRank.clear();
-        return builder.isEmpty() ? null : addGroup(timestampMicros, builder);
+        raisedIndexesByRank.forEach((rankMicros, indexes) ->
+                addGroup(encoder.encodeBlock(rankMicros, indexes.toIntArray(), indexes.size()), timestampMicros));
+        raisedIndexesByRank.clear();
+        return unraisedCount == 0
+                ? null
+                : addGroup(encoder.encodeBlock(timestampMicros, unraisedIndexes, unraisedCount), timestampMicros);
+    }
+
+    /** Returns false if the rank of the encoder's command with {@code index} is {@code timestampMicros}. */
+    private boolean raiseRank(int index, long timestampMicros) {
+        Command command = encoder.getCommand(index);
+        long rankMicros = ranks.computeRank(command, timestampMicros);
+        if (rankMicros == timestampMicros) {
+            return false;
+        }
+        ranks.addRank(command, rankMicros);
+        raisedIndexesByRank.computeIfAbsent(rankMicros, _ -> new IntArrayList()).addInt(index);
+        return true;
     }
 
     private void indexGroupsAbove(long timestampMicros) {
@@ -117,15 +134,9 @@ final class ChangeSequencer implements ExecutionListener {
         }
     }
 
-    private Group addGroup(long rankMicros, BlockBuilder changes) {
-        return addGroup(changes.buildBlock(rankMicros - 1, rankMicros));
-    }
-
-    private Group addGroup(ChangeBlock changes) {
-        var first = new BlockReader(changes);
+    private Group addGroup(ChangeBlock changes, long timestampMicros) {
         long rankMicros = changes.throughMicros();
-        var group = new Group(
-                rankMicros, first.moveToNext() ? first.getTimestampMicros() : rankMicros, nextSequence++, changes);
+        var group = new Group(rankMicros, timestampMicros, nextSequence++, changes);
         if (group.rankMicros() > emittedMicros) {
             pendingGroups.add(group);
             pendingBytes += countBytes(group);
@@ -166,7 +177,10 @@ final class ChangeSequencer implements ExecutionListener {
         input.expectVarint("the format version of the change feed's state in a snapshot", STATE_FORMAT_VERSION);
         restartAt(newWatermarkMicros, input.readVarint());
         while (input.getRemaining() > 0) {
-            unindexedGroups.add(addGroup(BlockCodec.readContent(input)));
+            ChangeBlock changes = BlockCodec.readContent(input);
+            var first = new BlockReader(changes);
+            unindexedGroups.add(
+                    addGroup(changes, first.moveToNext() ? first.getTimestampMicros() : changes.throughMicros()));
         }
     }
 

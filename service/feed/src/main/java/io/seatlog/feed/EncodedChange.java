@@ -6,7 +6,7 @@ import io.seatlog.command.ByteReader;
  * A change whose keys and payload have the encoding of a {@link io.seatlog.command.Batch}, so that they are copied without
  * decoding. The keys are decoded on demand. Not thread-safe.
  */
-abstract sealed class EncodedChange implements Change permits BlockReader, ExecutedChange {
+abstract sealed class EncodedChange implements Change permits BlockReader, InstanceEncoder {
     private static final byte[] NO_KEYS = {0};
 
     long rankMicros;

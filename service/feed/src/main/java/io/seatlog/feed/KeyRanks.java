@@ -48,14 +48,16 @@ final class KeyRanks {
     private Table currentTable = new Table(0);
     private Table previousTable = new Table(0);
 
+    boolean hasRankAbove(long timestampMicros) {
+        return timestampMicros < Math.max(currentTable.maxRankMicros, previousTable.maxRankMicros);
+    }
+
     /** Returns the maximum of {@code timestampMicros} and the added ranks on the keys of {@code command}. */
     long computeRank(Command command, long timestampMicros) {
         long rankMicros = timestampMicros;
-        if (timestampMicros < Math.max(currentTable.maxRankMicros, previousTable.maxRankMicros)) {
-            for (int index = 0; index < command.getKeyCount(); index++) {
-                long key = command.getKey(index);
-                rankMicros = previousTable.raiseRank(key, currentTable.raiseRank(key, rankMicros));
-            }
+        for (int index = 0; index < command.getKeyCount(); index++) {
+            long key = command.getKey(index);
+            rankMicros = previousTable.raiseRank(key, currentTable.raiseRank(key, rankMicros));
         }
         return rankMicros;
     }
