@@ -31,6 +31,11 @@ public final class ByteReader {
         return data[skipBytes(1)] & 0xFF;
     }
 
+    /** Returns the next byte, unsigned, without advancing, or -1 at the end. */
+    public int peekByte() {
+        return position < limit ? data[position] & 0xFF : -1;
+    }
+
     public long readLong() {
         return (long) ByteWriter.LONG_VIEW.get(data, skipBytes(Long.BYTES));
     }
@@ -56,11 +61,11 @@ public final class ByteReader {
             position = start + 1;
             return data[start];
         }
-        return readLongVarint();
+        return readUnpredictableVarint();
     }
 
-    /** Decoding a whole word avoids a mispredicted branch on the length. */
-    private long readLongVarint() {
+    /** Like {@link #readVarint}, and faster if some values have one byte and others more. Decoding a whole word avoids a mispredicted branch. */
+    public long readUnpredictableVarint() {
         int start = position;
         if (data.length - start >= Long.BYTES) {
             long word = Long.reverseBytes((long) ByteWriter.LONG_VIEW.get(data, start));
@@ -70,11 +75,16 @@ public final class ByteReader {
                 position = end;
                 return Long.compress(word & (finalByteFlags ^ (finalByteFlags - 1)), ~VARINT_CONTINUATION_BITS);
             }
-            // Random IDs have 9 bytes.
-            if (end <= limit && data[end - 1] >= 0) {
-                position = end;
-                return Long.compress(word, ~VARINT_CONTINUATION_BITS) | (long) data[end - 1] << (7 * Long.BYTES);
-            }
+            return readLongVarint(word, end);
+        }
+        return readVarintBytewise();
+    }
+
+    /** Random IDs have 9 bytes. */
+    private long readLongVarint(long firstWord, int end) {
+        if (end <= limit && data[end - 1] >= 0) {
+            position = end;
+            return Long.compress(firstWord, ~VARINT_CONTINUATION_BITS) | (long) data[end - 1] << (7 * Long.BYTES);
         }
         return readVarintBytewise();
     }

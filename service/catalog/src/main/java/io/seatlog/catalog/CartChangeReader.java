@@ -33,12 +33,18 @@ public final class CartChangeReader {
     private String channel = "";
     private int requestedItemCount;
 
+    /** Does not advance {@code payload}. */
+    public static boolean changesCart(ByteReader payload) {
+        int ordinal = payload.peekByte() - CommandCodec.CATALOG_FLAG;
+        return ordinal >= CatalogOperation.HOLD.ordinal() && ordinal <= CatalogOperation.SCAN.ordinal();
+    }
+
     /** Returns false for any other command, also one on numbered seats; the getters are then undefined. */
     public boolean decodeChange(ByteReader payload, ByteReader result) {
-        operationOrdinal = payload.readByte() - CommandCodec.CATALOG_FLAG;
-        if (operationOrdinal < CatalogOperation.HOLD.ordinal() || operationOrdinal > CatalogOperation.SCAN.ordinal()) {
+        if (!changesCart(payload)) {
             return false;
         }
+        operationOrdinal = payload.readByte() - CommandCodec.CATALOG_FLAG;
         int header = result.readByte();
         if (!ResultCodec.isSuccess(header)) {
             return false;
@@ -85,8 +91,12 @@ public final class CartChangeReader {
         if (itemFields.length < end) {
             itemFields = Arrays.copyOf(itemFields, 2 * end);
         }
-        for (int index = FIELDS_PER_ITEM * firstIndex; index < end; index++) {
-            itemFields[index] = input.readVarint();
+        long[] fields = itemFields;
+        for (int index = FIELDS_PER_ITEM * firstIndex; index < end; index += FIELDS_PER_ITEM) {
+            fields[index] = input.readUnpredictableVarint();
+            fields[index + 1] = input.readVarint();
+            fields[index + 2] = input.readUnpredictableVarint();
+            fields[index + 3] = input.readVarint();
         }
         return count;
     }

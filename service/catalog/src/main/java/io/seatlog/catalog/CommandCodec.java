@@ -53,8 +53,12 @@ public final class CommandCodec {
 
     /** Returns whether {@code command} belongs to the catalog rather than to the numbered seats. */
     public static boolean isCatalogCommand(Command command) {
-        ByteReader payload = command.readPayload();
-        return payload.getRemaining() > 0 && payload.readByte() >= CATALOG_FLAG;
+        return isCatalogCommand(command.readPayload());
+    }
+
+    /** Does not advance {@code payload}. */
+    public static boolean isCatalogCommand(ByteReader payload) {
+        return payload.peekByte() >= CATALOG_FLAG;
     }
 
     /** Requires a catalog command, of which it decodes only the first byte. */
@@ -65,8 +69,12 @@ public final class CommandCodec {
 
     /** Decodes only the first byte. Returns null for a command on numbered seats, or an unknown operation. */
     public static @Nullable CatalogOperation findOperation(Command command) {
-        ByteReader payload = command.readPayload();
-        int ordinal = payload.getRemaining() == 0 ? -1 : payload.readByte() - CATALOG_FLAG;
+        return findOperation(command.readPayload());
+    }
+
+    /** Does not advance {@code payload}. */
+    public static @Nullable CatalogOperation findOperation(ByteReader payload) {
+        int ordinal = payload.peekByte() - CATALOG_FLAG;
         return ordinal >= 0 && ordinal < OPERATIONS.length ? OPERATIONS[ordinal] : null;
     }
 

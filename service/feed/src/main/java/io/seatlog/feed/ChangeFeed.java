@@ -1,5 +1,6 @@
 package io.seatlog.feed;
 
+import io.seatlog.command.Epoch;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -153,6 +154,18 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         hasRestoredState = false;
         replicator.raiseNeededRank(watermarkMicros);
         sequencer.onSnapshotRestored(watermarkMicros, horizonMicros);
+    }
+
+    @Override
+    public void onEpochStarted(Epoch epoch) {
+        setClusterVersion(epoch.clusterVersion());
+    }
+
+    /** Selects the format of new segments. The version of a cluster never decreases. */
+    public void setClusterVersion(int clusterVersion) {
+        if (clusterVersion >= Epoch.SECOND_CLUSTER_VERSION) {
+            writer.enablePacking();
+        }
     }
 
     @Override

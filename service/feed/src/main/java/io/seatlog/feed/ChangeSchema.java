@@ -1,7 +1,6 @@
 package io.seatlog.feed;
 
 import io.seatlog.command.ByteReader;
-import io.seatlog.command.Command;
 import java.util.function.LongConsumer;
 
 /** What the feed needs to know about a state machine's commands. Each thread has its own instance. */
@@ -11,18 +10,18 @@ public interface ChangeSchema {
         IGNORED,
         /** Retained in memory only. */
         FAILED,
-        SUCCESSFUL
+        /** Its keys are its index terms. */
+        SUCCESSFUL,
+        /** Its payload has all that its keys say, so the disk stores it without them. */
+        SUCCESSFUL_WITHOUT_KEYS
     }
 
     /** Ranks depend on it, so it must never change for a command that a release has executed. */
-    Kind classifyCommand(Command command, ByteReader result);
+    Kind classifyCommand(ByteReader payload, ByteReader result);
 
-    /**
-     * Returns true if the keys are the index terms of {@code command}. Otherwise its payload must have all that the keys say,
-     * and the disk stores it without them.
-     */
-    boolean areKeysNeeded(Command command);
+    /** Reports the values, such as seats, by which the index finds a change that is {@link Kind#SUCCESSFUL_WITHOUT_KEYS}. */
+    void listIndexTerms(ByteReader payload, ByteReader result, LongConsumer terms);
 
-    /** Reports the values, such as seats, by which the index finds the successful {@code change}, whose keys are not needed. */
-    void listIndexTerms(Change change, LongConsumer terms);
+    /** Unlike the other methods, it is thread-safe. */
+    ChangePacker createPacker();
 }

@@ -1,6 +1,5 @@
 package io.seatlog.feed;
 
-import io.seatlog.command.Command;
 import org.agrona.collections.IntArrayList;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -115,12 +114,11 @@ final class ChangeSequencer implements ExecutionListener {
 
     /** Returns false if the rank of the encoder's command with {@code index} is {@code timestampMicros}. */
     private boolean raiseRank(int index, long timestampMicros) {
-        Command command = encoder.getCommand(index);
-        long rankMicros = ranks.computeRank(command, timestampMicros);
+        long rankMicros = ranks.computeRank(encoder.readKeys(index), timestampMicros);
         if (rankMicros == timestampMicros) {
             return false;
         }
-        ranks.addRank(command, rankMicros);
+        ranks.addRank(encoder.readKeys(index), rankMicros);
         raisedIndexesByRank.computeIfAbsent(rankMicros, _ -> new IntArrayList()).addInt(index);
         return true;
     }
@@ -129,7 +127,7 @@ final class ChangeSequencer implements ExecutionListener {
         while (!unindexedGroups.isEmpty() && unindexedGroups.last().rankMicros() > timestampMicros) {
             var reader = new BlockReader(unindexedGroups.removeLast().changes());
             while (reader.moveToNext()) {
-                ranks.addRank(reader, reader.getRankMicros());
+                ranks.addRank(reader.readKeys(), reader.getRankMicros());
             }
         }
     }

@@ -18,7 +18,7 @@ final class ColumnCompressor {
         return byteCount >= MIN_COMPRESSED_BYTES
                 && switch (column) {
                     // Keys would shrink by a byte per change, for a tenth of the feed's CPU time.
-                    case ChangeBlock.REQUEST_BITS, ChangeBlock.KEYS -> false;
+                    case ChangeBlock.REQUEST_BITS, ChangeBlock.KEYS, BlockPacker.PACKED_CHANGES -> false;
                     case ChangeBlock.PAYLOADS -> byteCount >= (long) MIN_COMPRESSED_BYTES_PER_PAYLOAD * changeCount;
                     default -> true;
                 };

@@ -6,7 +6,7 @@ import io.seatlog.command.ByteReader;
  * A change whose keys and payload have the encoding of a {@link io.seatlog.command.Batch}, so that they are copied without
  * decoding. The keys are decoded on demand. Not thread-safe.
  */
-abstract sealed class EncodedChange implements Change permits BlockReader, InstanceEncoder {
+abstract sealed class EncodedChange implements Change permits BlockReader {
     private static final byte[] NO_KEYS = {0};
 
     long rankMicros;
@@ -110,11 +110,16 @@ abstract sealed class EncodedChange implements Change permits BlockReader, Insta
         return keys[index];
     }
 
+    /** Returns a view that starts with the key count. */
+    final ByteReader readKeys() {
+        return keyReader.reset(keyData, keyStart, keyEnd);
+    }
+
     private void decodeKeys() {
         if (keys.length < keyCount) {
             keys = new long[2 * keyCount];
         }
-        var _ = keyReader.reset(keyData, keyStart, keyEnd).readVarint();
+        var _ = readKeys().readVarint();
         long key = 0;
         for (int index = 0; index < keyCount; index++) {
             key += keyReader.readSignedVarint();

@@ -77,7 +77,7 @@ public final class FeedDirectory {
         // A running replica may append during the scan.
         long fileBytes = Files.size(file);
         Segment segment = Segment.loadSegment(file, clusterId, schema);
-        long readableBytes = Segment.encodeHeader(clusterId).length;
+        long readableBytes = Segment.HEADER_BYTES;
         if (segment != null) {
             segments.addRange(segment.getRange(), segment);
             indexedRanges.add(segment.getRange());

@@ -48,6 +48,7 @@ final class FeedStore {
     private HistoryBounds savedBounds;
     private long closedBytes;
     private volatile boolean hasIgnoredBlocks;
+    private volatile boolean packsChanges;
 
     /** The caller must hold the lock of the data directory. Works on a full or read-only disk, and with unreadable segments. */
     FeedStore(FeedOptions options) throws IOException {
@@ -94,7 +95,7 @@ final class FeedStore {
                 Segment.loadSegment(file, options.clusterId(), options.schemas().get());
         if (segment == null) {
             LOGGER.warn("Ignoring {}, which has no valid block", file);
-            if (Files.size(file) > Segment.encodeHeader(options.clusterId()).length) {
+            if (Files.size(file) > Segment.HEADER_BYTES) {
                 hasIgnoredBlocks = true;
             }
             return;
@@ -152,6 +153,15 @@ final class FeedStore {
 
     FeedOptions getOptions() {
         return options;
+    }
+
+    /** Selects the format of new segments. Release 0.5.0 cannot read packed ones. */
+    void setPacksChanges(boolean newPacksChanges) {
+        packsChanges = newPacksChanges;
+    }
+
+    boolean packsChanges() {
+        return packsChanges;
     }
 
     SegmentMap getSegmentMap() {

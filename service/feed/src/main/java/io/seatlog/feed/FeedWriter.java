@@ -46,6 +46,7 @@ final class FeedWriter {
     private volatile @Nullable String failure;
     private volatile boolean hasDiverged;
     private volatile boolean hasNoCheckpoint;
+    private volatile boolean packsChanges;
 
     FeedWriter(FeedOptions options, RecentChanges recent, LogDiskMonitor logDisk, DisputeMarker disputeMarker) {
         this.disputeMarker = disputeMarker;
@@ -94,6 +95,10 @@ final class FeedWriter {
         hasNoCheckpoint = true;
     }
 
+    void enablePacking() {
+        packsChanges = true;
+    }
+
     void markDiverged() {
         hasDiverged = true;
     }
@@ -120,6 +125,7 @@ final class FeedWriter {
                 return;
             }
             FeedStore openStore = store != null ? store : openStore();
+            openStore.setPacksChanges(packsChanges);
             store = openStore;
             if (appender == null) {
                 appender = new SegmentAppender(openStore);

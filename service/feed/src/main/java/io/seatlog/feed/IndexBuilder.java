@@ -16,7 +16,6 @@ final class IndexBuilder implements SegmentIndex {
     private static final int FILTER_SIZE = 4096;
     private static final int MAX_TERM_COUNT = 1_000_000;
 
-    private final TermCollector collector;
     // These two have an element for the start of each page, and one for the end of the last.
     private final LongArrayList ranks = new LongArrayList();
     private final LongArrayList offsets = new LongArrayList();
@@ -26,15 +25,14 @@ final class IndexBuilder implements SegmentIndex {
     private PageTable committedTable;
     private int termCount;
 
-    IndexBuilder(ChangeSchema schema, long afterMicros, long firstOffset) {
-        collector = new TermCollector(schema, afterMicros);
+    IndexBuilder(long afterMicros, long firstOffset) {
         addBoundary(afterMicros, firstOffset);
         committedTable = new PageTable(ranks.toLongArray(), offsets.toLongArray());
     }
 
-    /** @param parts of one block, as it is stored */
-    synchronized void addBlock(List<ChangeBlock> parts, int storedBytes) {
-        int[] hashes = collector.collectHashes(parts);
+    /** @param blockHashes from a {@link TermCollector} whose salt is the start of the segment */
+    synchronized void addBlock(int[] blockHashes, long throughMicros, int storedBytes) {
+        int[] hashes = blockHashes;
         if (hashesByPage.isEmpty()) {
             hashes = Ints.concat(
                     hashes,
@@ -51,7 +49,7 @@ final class IndexBuilder implements SegmentIndex {
             hashes = Ints.concat(hashesByPage.removeLast(), hashes);
         }
         hashesByPage.add(hashes);
-        addBoundary(parts.getLast().throughMicros(), endOffset);
+        addBoundary(throughMicros, endOffset);
     }
 
     private void addBoundary(long rankMicros, long offset) {

@@ -16,9 +16,9 @@ import java.nio.ByteOrder;
 
 /**
  * Encodes the commands of an executed instance that belong in the feed. One pass finds their offsets, so that the later ones
- * copy into columns of the exact size, with few unpredictable branches. As a {@link Change} it presents one command. Not thread-safe.
+ * copy into columns of the exact size, with few unpredictable branches. Not thread-safe.
  */
-final class InstanceEncoder extends EncodedChange {
+final class InstanceEncoder {
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int REQUEST_ID_BYTES = 2 * Long.BYTES;
     private static final int RANDOM_ID_BYTES = Short.BYTES + Long.BYTES;
@@ -31,19 +31,21 @@ final class InstanceEncoder extends EncodedChange {
     private static final int RESULT_END = 5;
     private static final int FIELD_COUNT = 6;
 
+    /** By the ordinal of a {@link ChangeSchema.Kind}. */
+    private static final int[] FLAGS_BY_KIND = {0, 0, SUCCESS_FLAG | STORED_KEYS_FLAG, SUCCESS_FLAG};
+
     private final ChangeSchema schema;
     private final ByteReader commands = new ByteReader();
+    private final ByteReader payload = new ByteReader();
     private final ByteReader result = new ByteReader();
     private final ByteWriter varints = new ByteWriter(1024);
     private byte[] data = {};
     private byte[] resultData = {};
-    private int resultStart;
-    private int resultEnd;
+    private long timestampMicros;
+    private long maxLagMillis;
 
     /** {@link #FIELD_COUNT} per command. */
     private int[] fields = {};
-
-    private int commandCount;
 
     // Offsets in fields.
     private int[] successes = {};
@@ -59,59 +61,46 @@ final class InstanceEncoder extends EncodedChange {
         resultData = results.getData();
         commands.reset(data, 0, data.length);
         timestampMicros = newTimestampMicros;
-        maxLagMillis = batch.isFromEarlierRelease() ? NO_LAG_RULE : batch.maxLagMillis();
+        maxLagMillis = batch.isFromEarlierRelease() ? Change.NO_LAG_RULE : batch.maxLagMillis();
         if (successes.length < results.getCount()) {
             successes = new int[2 * results.getCount()];
             transients = new int[successes.length];
             fields = new int[FIELD_COUNT * successes.length];
         }
-        commandCount = 0;
+        int commandCount = 0;
+        ByteReader input = commands;
+        int keysStart = 0;
+        int lengthStart = 0;
+        int contentStart = 0;
         for (int entry = 0, batchIndex = -1; entry < results.getCount(); entry++) {
             for (int nextIndex = results.getCommandIndex(entry); batchIndex < nextIndex; batchIndex++) {
-                loadNextCommand();
+                keysStart = input.skipBytes(REQUEST_ID_BYTES) + REQUEST_ID_BYTES;
+                input.skipVarints(input.readCount());
+                lengthStart = input.getPosition();
+                contentStart = input.skipBytes(input.readCount());
             }
-            if (results.getOutcome(entry) == Outcome.EXECUTED) {
-                resultStart = results.getResultOffset(entry);
-                resultEnd = results.getResultOffset(entry + 1);
-                addCommand();
+            if (results.getOutcome(entry) != Outcome.EXECUTED) {
+                continue;
             }
+            ChangeSchema.Kind kind = schema.classifyCommand(
+                    payload.reset(data, contentStart, input.getPosition()), results.readResult(entry, result));
+            int[] values = fields;
+            int offset = FIELD_COUNT * commandCount;
+            values[offset + FLAGS] = FLAGS_BY_KIND[kind.ordinal()];
+            values[offset + KEY_START] = keysStart;
+            values[offset + PAYLOAD_START] = lengthStart;
+            values[offset + PAYLOAD_END] = input.getPosition();
+            values[offset + RESULT_START] = results.getResultOffset(entry);
+            values[offset + RESULT_END] = results.getResultOffset(entry + 1);
+            commandCount += kind == ChangeSchema.Kind.IGNORED ? 0 : 1;
         }
         return commandCount;
     }
 
-    private void loadNextCommand() {
-        requestIdHigh = commands.readLong();
-        requestIdLow = commands.readLong();
-        loadKeys(data, commands);
-        loadPayload(data, commands);
-    }
-
-    private void addCommand() {
-        ChangeSchema.Kind kind = schema.classifyCommand(this, readResult());
-        if (kind != ChangeSchema.Kind.IGNORED) {
-            int[] values = fields;
-            int offset = FIELD_COUNT * commandCount++;
-            values[offset + FLAGS] = kind == ChangeSchema.Kind.FAILED
-                    ? 0
-                    : SUCCESS_FLAG | (schema.areKeysNeeded(this) ? STORED_KEYS_FLAG : 0);
-            values[offset + KEY_START] = keyStart;
-            values[offset + PAYLOAD_START] = payloadStart;
-            values[offset + PAYLOAD_END] = payloadEnd;
-            values[offset + RESULT_START] = resultStart;
-            values[offset + RESULT_END] = resultEnd;
-        }
-    }
-
-    /** Returns a view that is valid until the next call. */
-    Command getCommand(int index) {
-        commands.reset(data, fields[FIELD_COUNT * index + KEY_START] - REQUEST_ID_BYTES, data.length);
-        loadNextCommand();
-        return this;
-    }
-
-    @Override
-    public ByteReader readResult() {
-        return result.reset(resultData, resultStart, resultEnd);
+    /** Returns a view, valid until the next call, that starts with the key count of the command with {@code index}. */
+    ByteReader readKeys(int index) {
+        int offset = FIELD_COUNT * index;
+        return commands.reset(data, fields[offset + KEY_START], fields[offset + PAYLOAD_START]);
     }
 
     /** Encodes the commands with the first {@code count} of the ascending {@code indexes}, at least one. */

@@ -1,6 +1,6 @@
 package io.seatlog.feed;
 
-import io.seatlog.command.Command;
+import io.seatlog.command.ByteReader;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The highest rank per key, for ranks above the watermark. Two tables in turn drop the lower ones without a scan. */
@@ -52,19 +52,22 @@ final class KeyRanks {
         return timestampMicros < Math.max(currentTable.maxRankMicros, previousTable.maxRankMicros);
     }
 
-    /** Returns the maximum of {@code timestampMicros} and the added ranks on the keys of {@code command}. */
-    long computeRank(Command command, long timestampMicros) {
+    /** Returns the maximum of {@code timestampMicros} and the added ranks on {@code keys}, which are encoded as in a batch. */
+    long computeRank(ByteReader keys, long timestampMicros) {
         long rankMicros = timestampMicros;
-        for (int index = 0; index < command.getKeyCount(); index++) {
-            long key = command.getKey(index);
+        long key = 0;
+        for (int keyCount = keys.readCount(); keyCount > 0; keyCount--) {
+            key += keys.readSignedVarint();
             rankMicros = previousTable.raiseRank(key, currentTable.raiseRank(key, rankMicros));
         }
         return rankMicros;
     }
 
-    void addRank(Command command, long rankMicros) {
-        for (int index = 0; index < command.getKeyCount(); index++) {
-            currentTable.addRank(command.getKey(index), rankMicros);
+    void addRank(ByteReader keys, long rankMicros) {
+        long key = 0;
+        for (int keyCount = keys.readCount(); keyCount > 0; keyCount--) {
+            key += keys.readSignedVarint();
+            currentTable.addRank(key, rankMicros);
         }
     }
 

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,13 +27,21 @@ final class Segment {
     static final Pattern FILE_NAME = Pattern.compile("([0-9]{12})\\.segment");
     private static final int FORMAT_VERSION = 2;
 
+    /** See {@link BlockPacker}. */
+    private static final int PACKED_FORMAT_VERSION = 3;
+
+    static final int HEADER_BYTES = encodeHeader(new UUID(0, 0), false).length;
+
     final Path file;
+    private final @Nullable ChangeSchema packingSchema;
     private final AtomicBoolean hasIndexFailed = new AtomicBoolean();
     private volatile SegmentIndex index;
     private volatile Range<Long> range;
     private volatile long byteCount;
 
-    Segment(Path file, SegmentIndex index) throws IOException {
+    /** @param packingSchema null unless the blocks are packed */
+    Segment(Path file, SegmentIndex index, @Nullable ChangeSchema packingSchema) throws IOException {
+        this.packingSchema = packingSchema;
         this.file = file;
         this.index = index;
         PageTable table = index.readPageTable();
@@ -50,9 +57,9 @@ final class Segment {
         return file.resolveSibling(file.getFileName() + ".index");
     }
 
-    static byte[] encodeHeader(UUID clusterId) {
+    static byte[] encodeHeader(UUID clusterId, boolean isPacked) {
         var header = new ByteWriter(32);
-        header.writeVarint(FORMAT_VERSION);
+        header.writeVarint(isPacked ? PACKED_FORMAT_VERSION : FORMAT_VERSION);
         header.writeLong(clusterId.getMostSignificantBits());
         header.writeLong(clusterId.getLeastSignificantBits());
         return Frames.createFrame(header);
@@ -68,19 +75,20 @@ final class Segment {
         try (var channel = FileChannel.open(file)) {
             ByteReader header = Frames.readFrame(FeedFiles.readFrameBytes(channel, 0));
             long version = header.readVarint();
-            if (version != FORMAT_VERSION) {
-                throw new ForeignSegmentException(file + " has the format " + version + "; expected " + FORMAT_VERSION);
+            if (version != FORMAT_VERSION && version != PACKED_FORMAT_VERSION) {
+                throw new ForeignSegmentException(file + " has the format " + version + "; expected " + FORMAT_VERSION + " or " + PACKED_FORMAT_VERSION);
             }
             var owner = new UUID(header.readLong(), header.readLong());
             if (!owner.equals(clusterId)) {
                 throw new ForeignSegmentException(
                         file + " belongs to the cluster " + owner + "; expected " + clusterId);
             }
+            ChangeSchema packingSchema = version == PACKED_FORMAT_VERSION ? schema : null;
             var indexFile = new IndexFile(getIndexPath(file));
             if (isIndexValid(indexFile, channel.size())) {
-                return new Segment(file, indexFile);
+                return new Segment(file, indexFile, packingSchema);
             }
-            return new Segment(file, scanBlocks(channel, schema));
+            return new Segment(file, scanBlocks(channel, schema, packingSchema), packingSchema);
         } catch (DamagedFeedException _) {
             return null;
         }
@@ -98,32 +106,45 @@ final class Segment {
     synchronized void repairIndex(ChangeSchema schema) throws IOException {
         if (index instanceof IndexFile indexFile && !isIndexValid(indexFile, Long.MAX_VALUE)) {
             try (var channel = FileChannel.open(file)) {
-                index = scanBlocks(channel, schema);
+                index = scanBlocks(channel, schema, packingSchema);
             }
         }
     }
 
     /** @throws DamagedFeedException if not even the first block is valid */
-    private static IndexBuilder scanBlocks(FileChannel channel, ChangeSchema schema) throws IOException {
+    private static IndexBuilder scanBlocks(FileChannel channel, ChangeSchema schema, @Nullable ChangeSchema packingSchema) throws IOException {
         long firstOffset = FeedFiles.readFrameBytes(channel, 0).capacity();
         long afterMicros = BlockCodec.decodeBlock(FeedFiles.readFrameBytes(channel, firstOffset))
                 .afterMicros();
-        var builder = new IndexBuilder(schema, afterMicros, firstOffset);
+        var builder = new IndexBuilder(afterMicros, firstOffset);
+        var terms = new TermCollector(schema, afterMicros);
         try {
             while (builder.getEndOffset() < channel.size()) {
                 ByteBuffer bytes = FeedFiles.readFrameBytes(channel, builder.getEndOffset());
-                ChangeBlock block = BlockCodec.decodeBlock(bytes);
+                ChangeBlock block = decodeBlock(bytes, packingSchema);
                 // The remains of a failed write can follow the last block.
                 if (block.afterMicros() != builder.getThroughMicros()) {
                     break;
                 }
-                builder.addBlock(List.of(block), bytes.capacity());
+                terms.startBlock();
+                terms.addTerms(block);
+                builder.addBlock(terms.listHashes(), block.throughMicros(), bytes.capacity());
             }
         } catch (DamagedFeedException _) {
             // A crash leaves an incomplete block. Any other missing range is a gap, which peers fill.
         }
         builder.commitBlocks();
         return builder;
+    }
+
+    private static ChangeBlock decodeBlock(ByteBuffer bytes, @Nullable ChangeSchema packingSchema)
+            throws DamagedFeedException {
+        ChangeBlock block = BlockCodec.decodeBlock(bytes);
+        return packingSchema == null ? block : BlockPacker.unpackBlock(block, packingSchema);
+    }
+
+    boolean isPacked() {
+        return packingSchema != null;
     }
 
     Range<Long> getRange() {
@@ -185,13 +206,13 @@ final class Segment {
             bytes = FeedFiles.readBytes(
                     channel, table.offsets()[page], Math.toIntExact(table.offsets()[page + 1] - table.offsets()[page]));
         }
-        ChangeBlock block = BlockCodec.decodeBlock(bytes);
+        ChangeBlock block = decodeBlock(bytes, packingSchema);
         long afterMicros = block.afterMicros();
         if (bytes.hasRemaining()) {
             var builder = new BlockBuilder();
             builder.addBlock(block);
             while (bytes.hasRemaining()) {
-                block = BlockCodec.decodeBlock(bytes);
+                block = decodeBlock(bytes, packingSchema);
                 builder.addBlock(block);
             }
             block = builder.buildBlock(afterMicros, block.throughMicros());

@@ -21,9 +21,12 @@ final class SegmentAppender implements AutoCloseable {
     /** Retention deletes whole segments. */
     private static final long MAX_SEGMENT_MICROS = TimeUnit.DAYS.toMicros(1);
 
-    private record OpenSegment(Segment segment, FileChannel channel, IndexBuilder index, long firstThroughMicros) {}
+    private record OpenSegment(
+            Segment segment, FileChannel channel, IndexBuilder index, TermCollector terms, long firstThroughMicros) {}
 
     private final FeedStore store;
+    private final ChangeSchema schema;
+    private final BlockPacker packer;
     private final ColumnCompressor compressor = new ColumnCompressor();
     private final ByteWriter frame = new ByteWriter(1024);
     private @Nullable OpenSegment current;
@@ -31,6 +34,8 @@ final class SegmentAppender implements AutoCloseable {
 
     SegmentAppender(FeedStore store) {
         this.store = store;
+        schema = store.getOptions().schemas().get();
+        packer = new BlockPacker(schema);
     }
 
     void setUsesReserve(boolean usesReserve) {
@@ -44,6 +49,7 @@ final class SegmentAppender implements AutoCloseable {
         checkArgument(afterMicros < throughMicros, "the block after %s has no range", afterMicros);
         if (current != null
                 && (current.index.isFull()
+                        || current.segment.isPacked() != store.packsChanges()
                         || current.index.getThroughMicros() != afterMicros
                         || throughMicros - current.firstThroughMicros > MAX_SEGMENT_MICROS)) {
             sealSegment();
@@ -54,14 +60,24 @@ final class SegmentAppender implements AutoCloseable {
             store.getDiskSpace().checkAbove(stopLevel);
             frame.truncate(0);
             frame.writeUnsigned(0, Frames.HEADER_BYTES);
-            BlockCodec.writeContent(parts, compressor, frame);
+            BlockCodec.writeContent(prepareParts(parts, open), compressor, frame);
             Frames.writeHeader(frame.getArray(), 0, frame.getLength() - Frames.HEADER_BYTES);
             FeedFiles.writeBytes(open.channel, open.index.getEndOffset(), frame.getArray(), frame.getLength());
-            open.index.addBlock(parts, frame.getLength());
+            open.index.addBlock(open.terms.listHashes(), throughMicros, frame.getLength());
         } catch (IOException | RuntimeException exception) {
             open.index.discardUncommittedBlocks();
             throw exception;
         }
+    }
+
+    /** Collects their terms, and returns them in the format of the segment. */
+    private List<ChangeBlock> prepareParts(List<ChangeBlock> parts, OpenSegment open) {
+        open.terms.startBlock();
+        if (open.segment.isPacked()) {
+            return packer.packParts(parts, open.terms);
+        }
+        parts.forEach(open.terms::addTerms);
+        return parts;
     }
 
     private OpenSegment createSegment(long afterMicros, long firstThroughMicros) throws IOException {
@@ -69,11 +85,12 @@ final class SegmentAppender implements AutoCloseable {
         Path file = store.allocateSegmentPath();
         var channel = FileChannel.open(file, CREATE_NEW, WRITE);
         try {
-            byte[] header = Segment.encodeHeader(store.getOptions().clusterId());
+            boolean isPacked = store.packsChanges();
+            byte[] header = Segment.encodeHeader(store.getOptions().clusterId(), isPacked);
             FeedFiles.writeBytes(channel, 0, header, header.length);
             FeedFiles.syncParentDirectory(file);
-            var index = new IndexBuilder(store.getOptions().schemas().get(), afterMicros, header.length);
-            return new OpenSegment(new Segment(file, index), channel, index, firstThroughMicros);
+            var index = new IndexBuilder(afterMicros, header.length);
+            return new OpenSegment(new Segment(file, index, isPacked ? schema : null), channel, index, new TermCollector(schema, afterMicros), firstThroughMicros);
         } catch (IOException exception) {
             channel.close();
             Files.deleteIfExists(file);

@@ -2,7 +2,6 @@ package io.seatlog.feed;
 
 import io.seatlog.command.ByteReader;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.LongConsumer;
 
 /** Hashes the index terms of blocks. Not thread-safe. */
@@ -23,21 +22,30 @@ final class TermCollector implements LongConsumer {
         this.salt = salt;
     }
 
-    /** Returns the hash of every term of {@code parts}, mostly once. */
-    int[] collectHashes(List<ChangeBlock> parts) {
+    /** Discards the terms so far. */
+    void startBlock() {
         hashCount = 0;
         // No hash equals these, since its low bits are its index.
         Arrays.setAll(recentHashes, index -> ~index);
-        for (ChangeBlock part : parts) {
-            if (addStoredKeys(part) < part.changeCount()) {
-                addSchemaTerms(part);
-            }
-        }
+    }
+
+    /** Returns the hash of every term since {@link #startBlock}, mostly once. */
+    int[] listHashes() {
         return Arrays.copyOf(hashes, hashCount);
     }
 
-    /** Reads one column only. Returns the number of changes that it has. */
-    private int addStoredKeys(ChangeBlock block) {
+    void addTerms(ChangeBlock block) {
+        if (addStoredKeys(block)) {
+            for (var reader = new BlockReader(block); reader.moveToNext(); ) {
+                if (!reader.areKeysStored()) {
+                    schema.listIndexTerms(reader.readPayload(), reader.readResult(), this);
+                }
+            }
+        }
+    }
+
+    /** Reads one column only. Returns whether {@code block} also has changes without stored keys. */
+    boolean addStoredKeys(ChangeBlock block) {
         int changeCount = 0;
         for (var keys = ByteReader.wrap(block.columns()[ChangeBlock.KEYS]); keys.getRemaining() > 0; changeCount++) {
             long key = 0;
@@ -46,15 +54,7 @@ final class TermCollector implements LongConsumer {
                 accept(key);
             }
         }
-        return changeCount;
-    }
-
-    private void addSchemaTerms(ChangeBlock block) {
-        for (var reader = new BlockReader(block); reader.moveToNext(); ) {
-            if (!reader.areKeysStored()) {
-                schema.listIndexTerms(reader, this);
-            }
-        }
+        return changeCount < block.changeCount();
     }
 
     @Override

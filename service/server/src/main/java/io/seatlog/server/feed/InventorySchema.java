@@ -1,5 +1,8 @@
 package io.seatlog.server.feed;
 
+import io.seatlog.command.ByteWriter;
+import io.seatlog.catalog.CartPacker;
+import io.seatlog.feed.ChangePacker;
 import io.seatlog.catalog.CartChangeReader;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogOperation;
@@ -8,8 +11,6 @@ import io.seatlog.catalog.ImportScanner;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.ResultCodec;
 import io.seatlog.command.ByteReader;
-import io.seatlog.command.Command;
-import io.seatlog.feed.Change;
 import io.seatlog.feed.ChangeSchema;
 import io.seatlog.seats.SeatOperation;
 import io.seatlog.seats.SeatPayload;
@@ -41,58 +42,79 @@ public final class InventorySchema implements ChangeSchema {
     }
 
     @Override
-    public Kind classifyCommand(Command command, ByteReader result) {
-        if (CommandCodec.isCatalogCommand(command)) {
-            if (CommandCodec.isRead(command)) {
+    public Kind classifyCommand(ByteReader payload, ByteReader result) {
+        if (CommandCodec.isCatalogCommand(payload)) {
+            CatalogOperation operation = CommandCodec.findOperation(payload);
+            if (operation != null && operation.isRead()) {
                 return Kind.IGNORED;
             }
-            return ResultCodec.isSuccess(result.readByte()) ? Kind.SUCCESSFUL : Kind.FAILED;
+            return ResultCodec.isSuccess(result.readByte()) ? Kind.SUCCESSFUL_WITHOUT_KEYS : Kind.FAILED;
         }
         if (SeatResult.isSuccessfulChange(result)) {
             return Kind.SUCCESSFUL;
         }
-        if (!seatPayload.decode(command.readPayload()) || seatPayload.getOperation() == SeatOperation.READ) {
+        if (!seatPayload.decode(payload) || seatPayload.getOperation() == SeatOperation.READ) {
             return Kind.IGNORED;
         }
         return Kind.FAILED;
     }
 
     @Override
-    public boolean areKeysNeeded(Command command) {
-        return !CommandCodec.isCatalogCommand(command);
+    public void listIndexTerms(ByteReader payload, ByteReader result, LongConsumer terms) {
+        CatalogOperation operation = CommandCodec.findOperation(payload);
+        if (operation == CatalogOperation.IMPORT_CARTS) {
+            ImportScanner.scanItems(payload, result, (event, section, firstSeat, seatCount, isImported) -> {
+                terms.accept(getEventTerm(event));
+                listSeatTerms(event, section, firstSeat, isImported ? seatCount : 0, terms);
+            });
+        } else if (CartChangeReader.changesCart(payload)) {
+            var _ = cart.decodeChange(payload, result);
+            cart.listEvents(event -> terms.accept(getEventTerm(event)));
+            listItemTerms(cart, false, terms);
+        } else if (CommandCodec.readPayload(payload) instanceof CatalogCommand.EventCommand command) {
+            terms.accept(getEventTerm(command.eventId()));
+            switch (command) {
+                case CatalogCommand.CreateEvent _, CatalogCommand.ArchiveEvent _ ->
+                    terms.accept(getCreationTerm(command.eventId()));
+                case CatalogCommand.ChannelCommand _ -> terms.accept(getChannelTerm(command.eventId()));
+                default -> {}
+            }
+        }
+    }
+
+    private static void listItemTerms(CartChangeReader cart, boolean includesEvents, LongConsumer terms) {
+        for (int index = 0; index < cart.getItemCount() + cart.getFreedItemCount(); index++) {
+            long event = cart.getItemEvent(index);
+            if (includesEvents) {
+                terms.accept(getEventTerm(event));
+            }
+            listSeatTerms(
+                    event, cart.getItemSection(index), cart.getItemFirstSeat(index), cart.getItemSeatCount(index), terms);
+        }
     }
 
     @Override
-    public void listIndexTerms(Change change, LongConsumer terms) {
-        if (cart.decodeChange(change.readPayload(), change.readResult())) {
-            cart.listEvents(event -> terms.accept(getEventTerm(event)));
-            for (int index = 0; index < cart.getItemCount() + cart.getFreedItemCount(); index++) {
-                listSeatTerms(
-                        cart.getItemEvent(index),
-                        cart.getItemSection(index),
-                        cart.getItemFirstSeat(index),
-                        cart.getItemSeatCount(index),
-                        terms);
+    public ChangePacker createPacker() {
+        return new InventoryPacker();
+    }
+
+    private static final class InventoryPacker implements ChangePacker {
+        private final CartChangeReader cart = new CartChangeReader();
+        private final CartPacker packer = new CartPacker();
+
+        @Override
+        public boolean packChange(ByteReader payload, ByteReader result, ByteWriter output, LongConsumer terms) {
+            boolean isPacked = packer.packChange(payload, result, cart, output);
+            if (isPacked) {
+                // A packed change names exactly the events of its items.
+                listItemTerms(cart, true, terms);
             }
-            return;
+            return isPacked;
         }
-        if (CommandCodec.findOperation(change) == CatalogOperation.IMPORT_CARTS) {
-            ImportScanner.scanItems(
-                    change.readPayload(), change.readResult(), (event, section, firstSeat, seatCount, isImported) -> {
-                        terms.accept(getEventTerm(event));
-                        listSeatTerms(event, section, firstSeat, isImported ? seatCount : 0, terms);
-                    });
-            return;
-        }
-        CatalogRecord record = CatalogRecord.decodeChange(change);
-        for (long event : record.listEvents()) {
-            terms.accept(getEventTerm(event));
-        }
-        switch (record.command()) {
-            case CatalogCommand.CreateEvent create -> terms.accept(getCreationTerm(create.eventId()));
-            case CatalogCommand.ArchiveEvent archive -> terms.accept(getCreationTerm(archive.eventId()));
-            case CatalogCommand.ChannelCommand block -> terms.accept(getChannelTerm(block.eventId()));
-            default -> {}
+
+        @Override
+        public void unpackChange(ByteReader input, ByteWriter payload, ByteWriter result) {
+            packer.unpackChange(input, payload, result);
         }
     }
 
