@@ -36,6 +36,17 @@ public final class ByteReader {
         return position < limit ? data[position] & 0xFF : -1;
     }
 
+    /** Returns the next 8 bytes without advancing. Those beyond the end of the input are undefined. */
+    public long peekLittleEndianWord() {
+        byte[] source = data;
+        int start = position;
+        if (source.length - start < Long.BYTES) {
+            source = Arrays.copyOfRange(source, start, start + Long.BYTES);
+            start = 0;
+        }
+        return Long.reverseBytes((long) ByteWriter.LONG_VIEW.get(source, start));
+    }
+
     public long readLong() {
         return (long) ByteWriter.LONG_VIEW.get(data, skipBytes(Long.BYTES));
     }

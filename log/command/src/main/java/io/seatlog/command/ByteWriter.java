@@ -41,6 +41,13 @@ public final class ByteWriter {
         length += byteCount;
     }
 
+    /** Like {@link #writeUnsigned}, with the lowest byte first. */
+    public void writeLittleEndian(long value, int byteCount) {
+        ensureCapacity(Long.BYTES);
+        LONG_VIEW.set(data, length, Long.reverseBytes(value));
+        length += byteCount;
+    }
+
     public void writeVarint(long value) {
         if (value >>> 7 == 0) {
             writeByte((int) value);

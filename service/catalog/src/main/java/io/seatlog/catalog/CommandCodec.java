@@ -61,9 +61,9 @@ public final class CommandCodec {
         return payload.peekByte() >= CATALOG_FLAG;
     }
 
-    /** Requires a catalog command, of which it decodes only the first byte. */
-    public static boolean isRead(Command command) {
-        CatalogOperation operation = findOperation(command);
+    /** Does not advance {@code payload}. */
+    public static boolean isRead(ByteReader payload) {
+        CatalogOperation operation = findOperation(payload);
         return operation != null && operation.isRead();
     }
 

@@ -32,7 +32,7 @@ public final class ResultCodec {
 
     private static final int TYPE_MASK = 0xC0;
     private static final int FAILURE = 0x00;
-    private static final int CART = 0x40;
+    static final int CART = 0x40;
     private static final int EVENT = 0x80;
     private static final int IMPORT = 0xC0;
     private static final int RETIREMENT = 0xC1;

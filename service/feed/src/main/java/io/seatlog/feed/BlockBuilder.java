@@ -2,9 +2,7 @@ package io.seatlog.feed;
 
 import static io.seatlog.feed.ChangeBlock.COLUMN_COUNT;
 
-import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
-import io.seatlog.command.Command;
 import java.util.Arrays;
 
 /** Joins blocks, in the order of the feed. Reusable, and not thread-safe. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The form of a {@link ChangeBlock} in files and between replicas: one {@linkplain Frames frame}. Its content is the
  * range, and then 0 for an empty block, or else the change count plus 1 and each column's length, stored length and bytes. A column is compressed
- * with Zstandard if the lengths differ.
+ * with Zstandard if the lengths differ. A segment can have {@linkplain BlockPacker packed} blocks in this form.
  */
 public final class BlockCodec {
     private BlockCodec() {}

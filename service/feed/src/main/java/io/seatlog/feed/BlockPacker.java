@@ -37,7 +37,7 @@ final class BlockPacker {
 
     /** Returns the packed form of the {@code parts} of one block, and adds their terms to {@code terms}. */
     List<ChangeBlock> packParts(List<ChangeBlock> parts, TermCollector terms) {
-        ChangePacker packer = schema.createPacker();
+        ChangePacker packer = schema.createPacker(terms);
         List<ChangeBlock> packedParts = new ArrayList<>();
         for (ChangeBlock part : parts) {
             packedParts.add(terms.addStoredKeys(part) ? packPart(part, packer, terms) : part.selectStoredPart());
@@ -67,7 +67,7 @@ final class BlockPacker {
             resultEnd += shape >>> FLAG_BITS;
             if ((shape & STORED_KEYS_FLAG) == 0) {
                 payload.reset(payloadData, payloadStart, payloadEnd);
-                if (packer.packChange(payload, result.reset(resultData, resultStart, resultEnd), packedChanges, terms)) {
+                if (packer.packChange(payload, result.reset(resultData, resultStart, resultEnd), packedChanges)) {
                     shapes.writeByte(PACKED_SHAPE | (shape & NEW_RUN_FLAG));
                     continue;
                 }
@@ -87,7 +87,7 @@ final class BlockPacker {
         if (packedChanges.getRemaining() == 0) {
             return block;
         }
-        ChangePacker packer = schema.createPacker();
+        ChangePacker packer = schema.createPacker((_, _) -> {});
         ByteReader oldPayloads = ByteReader.wrap(block.columns()[PAYLOADS]);
         ByteReader oldResults = ByteReader.wrap(block.columns()[RESULTS]);
         var shapes = new ByteWriter(2 * block.changeCount());

@@ -1,7 +1,7 @@
 package io.seatlog.feed;
 
-import java.util.stream.Stream;
 import io.seatlog.command.ByteReader;
+import java.util.stream.Stream;
 
 /** Presents the changes of a {@link ChangeBlock} one at a time. Not thread-safe. */
 public final class BlockReader extends EncodedChange {

@@ -1,9 +1,9 @@
 package io.seatlog.feed;
 
-import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.command.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 
 /**

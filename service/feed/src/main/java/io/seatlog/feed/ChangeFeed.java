@@ -1,12 +1,12 @@
 package io.seatlog.feed;
 
-import io.seatlog.command.Epoch;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.Batch;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Results;
 import java.time.Duration;

@@ -2,7 +2,6 @@ package io.seatlog.feed;
 
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
-import java.util.function.LongConsumer;
 
 /**
  * A lossless encoding of a state machine's most frequent changes, which is part of the format of segments. One instance
@@ -10,11 +9,11 @@ import java.util.function.LongConsumer;
  */
 public interface ChangePacker {
     /**
-     * Appends a change whose keys are not needed, and reports its {@linkplain ChangeSchema#listIndexTerms index terms}.
+     * Appends a change whose keys are not needed.
      *
      * @return false, without any output, if the encoding cannot restore the same bytes
      */
-    boolean packChange(ByteReader payload, ByteReader result, ByteWriter output, LongConsumer terms);
+    boolean packChange(ByteReader payload, ByteReader result, ByteWriter output);
 
     /** Appends the next change of {@code input} to {@code payload} and {@code result}. */
     void unpackChange(ByteReader input, ByteWriter payload, ByteWriter result);

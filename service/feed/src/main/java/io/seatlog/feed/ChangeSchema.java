@@ -1,7 +1,6 @@
 package io.seatlog.feed;
 
 import io.seatlog.command.ByteReader;
-import java.util.function.LongConsumer;
 
 /** What the feed needs to know about a state machine's commands. Each thread has its own instance. */
 public interface ChangeSchema {
@@ -20,8 +19,12 @@ public interface ChangeSchema {
     Kind classifyCommand(ByteReader payload, ByteReader result);
 
     /** Reports the values, such as seats, by which the index finds a change that is {@link Kind#SUCCESSFUL_WITHOUT_KEYS}. */
-    void listIndexTerms(ByteReader payload, ByteReader result, LongConsumer terms);
+    void listIndexTerms(ByteReader payload, ByteReader result, IndexTerms terms);
 
-    /** Unlike the other methods, it is thread-safe. */
-    ChangePacker createPacker();
+    /**
+     * Unlike the other methods, it is thread-safe.
+     *
+     * @param terms gets the index terms of each change that is packed
+     */
+    ChangePacker createPacker(IndexTerms terms);
 }

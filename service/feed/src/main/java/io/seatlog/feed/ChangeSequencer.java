@@ -1,6 +1,5 @@
 package io.seatlog.feed;
 
-import org.agrona.collections.IntArrayList;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Multiset;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -113,8 +113,8 @@ final class InstanceEncoder {
         for (int position = 0; position < count; position++) {
             int offset = FIELD_COUNT * indexes[position];
             int flags = values[offset + FLAGS];
-            long resultBytes = (values[offset + RESULT_END] - values[offset + RESULT_START]) & -(flags & SUCCESS_FLAG);
-            varints.writeUnpredictableVarint(resultBytes << ChangeBlock.FLAG_BITS | flags);
+            int resultBytes = (values[offset + RESULT_END] - values[offset + RESULT_START]) & -(flags & SUCCESS_FLAG);
+            varints.writeUnpredictableVarint((long) resultBytes << ChangeBlock.FLAG_BITS | flags);
             successes[successCount] = offset;
             successCount += flags & SUCCESS_FLAG;
             transients[transientCount] = offset;
@@ -181,8 +181,8 @@ final class InstanceEncoder {
         byte[] column = new byte[byteCount];
         for (int index = 0, position = 0; index < count && position < byteCount; index++) {
             int offset = successes[index];
-            position = copyBytes(
-                    data, fields[offset + KEY_START], countStoredKeyBytes(fields, offset), column, position);
+            position =
+                    copyBytes(data, fields[offset + KEY_START], countStoredKeyBytes(fields, offset), column, position);
         }
         return column;
     }

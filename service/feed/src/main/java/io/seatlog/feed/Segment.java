@@ -76,7 +76,8 @@ final class Segment {
             ByteReader header = Frames.readFrame(FeedFiles.readFrameBytes(channel, 0));
             long version = header.readVarint();
             if (version != FORMAT_VERSION && version != PACKED_FORMAT_VERSION) {
-                throw new ForeignSegmentException(file + " has the format " + version + "; expected " + FORMAT_VERSION + " or " + PACKED_FORMAT_VERSION);
+                throw new ForeignSegmentException(file + " has the format " + version + "; expected " + FORMAT_VERSION
+                        + " or " + PACKED_FORMAT_VERSION);
             }
             var owner = new UUID(header.readLong(), header.readLong());
             if (!owner.equals(clusterId)) {
@@ -112,7 +113,8 @@ final class Segment {
     }
 
     /** @throws DamagedFeedException if not even the first block is valid */
-    private static IndexBuilder scanBlocks(FileChannel channel, ChangeSchema schema, @Nullable ChangeSchema packingSchema) throws IOException {
+    private static IndexBuilder scanBlocks(
+            FileChannel channel, ChangeSchema schema, @Nullable ChangeSchema packingSchema) throws IOException {
         long firstOffset = FeedFiles.readFrameBytes(channel, 0).capacity();
         long afterMicros = BlockCodec.decodeBlock(FeedFiles.readFrameBytes(channel, firstOffset))
                 .afterMicros();
@@ -127,7 +129,7 @@ final class Segment {
                     break;
                 }
                 terms.startBlock();
-                terms.addTerms(block);
+                terms.addBlock(block);
                 builder.addBlock(terms.listHashes(), block.throughMicros(), bytes.capacity());
             }
         } catch (DamagedFeedException _) {

@@ -76,7 +76,7 @@ final class SegmentAppender implements AutoCloseable {
         if (open.segment.isPacked()) {
             return packer.packParts(parts, open.terms);
         }
-        parts.forEach(open.terms::addTerms);
+        parts.forEach(open.terms::addBlock);
         return parts;
     }
 
@@ -90,7 +90,12 @@ final class SegmentAppender implements AutoCloseable {
             FeedFiles.writeBytes(channel, 0, header, header.length);
             FeedFiles.syncParentDirectory(file);
             var index = new IndexBuilder(afterMicros, header.length);
-            return new OpenSegment(new Segment(file, index, isPacked ? schema : null), channel, index, new TermCollector(schema, afterMicros), firstThroughMicros);
+            return new OpenSegment(
+                    new Segment(file, index, isPacked ? schema : null),
+                    channel,
+                    index,
+                    new TermCollector(schema, afterMicros),
+                    firstThroughMicros);
         } catch (IOException exception) {
             channel.close();
             Files.deleteIfExists(file);

@@ -2,17 +2,22 @@ package io.seatlog.feed;
 
 import io.seatlog.command.ByteReader;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 
 /** Hashes the index terms of blocks. Not thread-safe. */
-final class TermCollector implements LongConsumer {
+final class TermCollector implements IndexTerms {
     private static final int RECENT_HASH_COUNT = 4096;
+    private static final int MAX_BUFFERED_TERMS = 512;
+    private static final int TERMS_PER_STEP = 4;
 
     private final ChangeSchema schema;
     private final long salt;
     /** By their low bits. An event's term, or a hot seat's, occurs many times in a block. */
     private final int[] recentHashes = new int[RECENT_HASH_COUNT];
 
+    /** Hashing them in one loop is faster than between the changes. */
+    private final long[] bufferedTerms = new long[MAX_BUFFERED_TERMS + TERMS_PER_STEP];
+
+    private int bufferedCount;
     private int[] hashes = new int[1024];
     private int hashCount;
 
@@ -25,16 +30,18 @@ final class TermCollector implements LongConsumer {
     /** Discards the terms so far. */
     void startBlock() {
         hashCount = 0;
+        bufferedCount = 0;
         // No hash equals these, since its low bits are its index.
         Arrays.setAll(recentHashes, index -> ~index);
     }
 
     /** Returns the hash of every term since {@link #startBlock}, mostly once. */
     int[] listHashes() {
+        hashBufferedTerms();
         return Arrays.copyOf(hashes, hashCount);
     }
 
-    void addTerms(ChangeBlock block) {
+    void addBlock(ChangeBlock block) {
         if (addStoredKeys(block)) {
             for (var reader = new BlockReader(block); reader.moveToNext(); ) {
                 if (!reader.areKeysStored()) {
@@ -51,22 +58,53 @@ final class TermCollector implements LongConsumer {
             long key = 0;
             for (int keyCount = keys.readCount(); keyCount > 0; keyCount--) {
                 key += keys.readSignedVarint();
-                accept(key);
+                addTerm(key);
             }
         }
         return changeCount < block.changeCount();
     }
 
     @Override
-    public void accept(long term) {
-        if (hashCount == hashes.length) {
-            hashes = Arrays.copyOf(hashes, 2 * hashCount);
+    public void addTerm(long term) {
+        bufferedTerms[bufferedCount++] = term;
+        if (bufferedCount >= MAX_BUFFERED_TERMS) {
+            hashBufferedTerms();
         }
-        int hash = IndexFile.hashTerm(term, salt);
-        int index = hash & (RECENT_HASH_COUNT - 1);
-        hashes[hashCount] = hash;
-        // A comparison would be an unpredictable branch.
-        hashCount += Integer.signum(recentHashes[index] ^ hash) & 1;
-        recentHashes[index] = hash;
+    }
+
+    @Override
+    public void addTerms(long firstTerm, int count) {
+        int addedCount = 0;
+        // Most counts take one step, which avoids an unpredictable branch.
+        do {
+            for (int index = 0; index < TERMS_PER_STEP; index++) {
+                bufferedTerms[bufferedCount + index] = firstTerm + addedCount + index;
+            }
+            bufferedCount += Math.min(TERMS_PER_STEP, count - addedCount);
+            addedCount += TERMS_PER_STEP;
+            if (bufferedCount >= MAX_BUFFERED_TERMS) {
+                hashBufferedTerms();
+            }
+        } while (addedCount < count);
+    }
+
+    private void hashBufferedTerms() {
+        if (hashes.length - hashCount < bufferedCount) {
+            hashes = Arrays.copyOf(hashes, 2 * hashes.length + bufferedCount);
+        }
+        int[] output = hashes;
+        int[] recent = recentHashes;
+        long[] terms = bufferedTerms;
+        int count = hashCount;
+        for (int termIndex = 0; termIndex < bufferedCount; termIndex++) {
+            int hash = IndexFile.hashTerm(terms[termIndex], salt);
+            int index = hash & (RECENT_HASH_COUNT - 1);
+            output[count] = hash;
+            // A comparison would be an unpredictable branch.
+            count += Integer.signum(recent[index] ^ hash) & 1;
+            recent[index] = hash;
+        }
+        hashCount = count;
+        bufferedCount = 0;
     }
 }

@@ -35,7 +35,7 @@ class FeedArchiveTest {
             byte[] bytes = Files.readAllBytes(file);
             switch (this) {
                 case FLIPPED_HEADER -> bytes[10] ^= 1;
-                case FLIPPED_FIRST_BLOCK -> bytes[Segment.encodeHeader(TestFeed.CLUSTER_ID).length] ^= 1;
+                case FLIPPED_FIRST_BLOCK -> bytes[Segment.HEADER_BYTES] ^= 1;
                 case FLIPPED_LAST_BLOCK -> bytes[bytes.length - 1] ^= 1;
                 case TRUNCATED -> bytes = Arrays.copyOf(bytes, bytes.length - 1);
                 case EMPTIED -> bytes = new byte[0];

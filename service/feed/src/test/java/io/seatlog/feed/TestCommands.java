@@ -3,7 +3,6 @@ package io.seatlog.feed;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
-import io.seatlog.command.Command;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Commands that are identified by the low half of their request ID. The only byte of the payload is their kind. */
@@ -74,17 +72,17 @@ final class TestCommands implements ChangeSchema {
     }
 
     @Override
-    public Kind classifyCommand(Command command, ByteReader result) {
-        return Kind.values()[command.readPayload().readByte()];
+    public Kind classifyCommand(ByteReader payload, ByteReader result) {
+        return Kind.values()[payload.readByte()];
     }
 
     @Override
-    public boolean areKeysNeeded(Command command) {
-        return true;
-    }
-
-    @Override
-    public void listIndexTerms(Change change, LongConsumer terms) {
+    public void listIndexTerms(ByteReader payload, ByteReader result, IndexTerms terms) {
         throw new AssertionError("the keys are the terms");
+    }
+
+    @Override
+    public ChangePacker createPacker(IndexTerms terms) {
+        throw new AssertionError("no test of this schema uses cluster version 2");
     }
 }

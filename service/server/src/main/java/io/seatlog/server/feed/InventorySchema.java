@@ -1,9 +1,7 @@
 package io.seatlog.server.feed;
 
-import io.seatlog.command.ByteWriter;
-import io.seatlog.catalog.CartPacker;
-import io.seatlog.feed.ChangePacker;
 import io.seatlog.catalog.CartChangeReader;
+import io.seatlog.catalog.CartPacker;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CommandCodec;
@@ -11,11 +9,13 @@ import io.seatlog.catalog.ImportScanner;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.ResultCodec;
 import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.feed.ChangePacker;
 import io.seatlog.feed.ChangeSchema;
+import io.seatlog.feed.IndexTerms;
 import io.seatlog.seats.SeatOperation;
 import io.seatlog.seats.SeatPayload;
 import io.seatlog.seats.SeatResult;
-import java.util.function.LongConsumer;
 
 /** Describes the commands on numbered seats, events and carts to the feed. The terms are part of the index's format. */
 public final class InventorySchema implements ChangeSchema {
@@ -44,8 +44,7 @@ public final class InventorySchema implements ChangeSchema {
     @Override
     public Kind classifyCommand(ByteReader payload, ByteReader result) {
         if (CommandCodec.isCatalogCommand(payload)) {
-            CatalogOperation operation = CommandCodec.findOperation(payload);
-            if (operation != null && operation.isRead()) {
+            if (CommandCodec.isRead(payload)) {
                 return Kind.IGNORED;
             }
             return ResultCodec.isSuccess(result.readByte()) ? Kind.SUCCESSFUL_WITHOUT_KEYS : Kind.FAILED;
@@ -60,67 +59,57 @@ public final class InventorySchema implements ChangeSchema {
     }
 
     @Override
-    public void listIndexTerms(ByteReader payload, ByteReader result, LongConsumer terms) {
+    public void listIndexTerms(ByteReader payload, ByteReader result, IndexTerms terms) {
         CatalogOperation operation = CommandCodec.findOperation(payload);
         if (operation == CatalogOperation.IMPORT_CARTS) {
             ImportScanner.scanItems(payload, result, (event, section, firstSeat, seatCount, isImported) -> {
-                terms.accept(getEventTerm(event));
+                terms.addTerm(getEventTerm(event));
                 listSeatTerms(event, section, firstSeat, isImported ? seatCount : 0, terms);
             });
         } else if (CartChangeReader.changesCart(payload)) {
             var _ = cart.decodeChange(payload, result);
-            cart.listEvents(event -> terms.accept(getEventTerm(event)));
-            listItemTerms(cart, false, terms);
+            cart.listEvents(event -> terms.addTerm(getEventTerm(event)));
+            for (int index = 0; index < cart.getItemCount() + cart.getFreedItemCount(); index++) {
+                listSeatTerms(
+                        cart.getItemEvent(index),
+                        cart.getItemSection(index),
+                        cart.getItemFirstSeat(index),
+                        cart.getItemSeatCount(index),
+                        terms);
+            }
         } else if (CommandCodec.readPayload(payload) instanceof CatalogCommand.EventCommand command) {
-            terms.accept(getEventTerm(command.eventId()));
+            terms.addTerm(getEventTerm(command.eventId()));
             switch (command) {
                 case CatalogCommand.CreateEvent _, CatalogCommand.ArchiveEvent _ ->
-                    terms.accept(getCreationTerm(command.eventId()));
-                case CatalogCommand.ChannelCommand _ -> terms.accept(getChannelTerm(command.eventId()));
+                    terms.addTerm(getCreationTerm(command.eventId()));
+                case CatalogCommand.ChannelCommand _ -> terms.addTerm(getChannelTerm(command.eventId()));
                 default -> {}
             }
         }
     }
 
-    private static void listItemTerms(CartChangeReader cart, boolean includesEvents, LongConsumer terms) {
-        for (int index = 0; index < cart.getItemCount() + cart.getFreedItemCount(); index++) {
-            long event = cart.getItemEvent(index);
-            if (includesEvents) {
-                terms.accept(getEventTerm(event));
-            }
-            listSeatTerms(
-                    event, cart.getItemSection(index), cart.getItemFirstSeat(index), cart.getItemSeatCount(index), terms);
-        }
+    private static void listSeatTerms(long event, int section, int firstSeat, int seatCount, IndexTerms terms) {
+        // General admission has no seats. A branch would be unpredictable.
+        terms.addTerms(getSeatTerm(event, section, firstSeat), seatCount * Integer.signum(firstSeat - Item.NO_SEAT));
     }
 
     @Override
-    public ChangePacker createPacker() {
-        return new InventoryPacker();
-    }
-
-    private static final class InventoryPacker implements ChangePacker {
-        private final CartChangeReader cart = new CartChangeReader();
-        private final CartPacker packer = new CartPacker();
-
-        @Override
-        public boolean packChange(ByteReader payload, ByteReader result, ByteWriter output, LongConsumer terms) {
-            boolean isPacked = packer.packChange(payload, result, cart, output);
-            if (isPacked) {
-                // A packed change names exactly the events of its items.
-                listItemTerms(cart, true, terms);
+    public ChangePacker createPacker(IndexTerms terms) {
+        // A packed change names exactly the events of its items.
+        var packer = new CartPacker((event, section, firstSeat, seatCount) -> {
+            terms.addTerm(getEventTerm(event));
+            listSeatTerms(event, section, firstSeat, seatCount, terms);
+        });
+        return new ChangePacker() {
+            @Override
+            public boolean packChange(ByteReader payload, ByteReader result, ByteWriter output) {
+                return packer.packChange(payload, result, output);
             }
-            return isPacked;
-        }
 
-        @Override
-        public void unpackChange(ByteReader input, ByteWriter payload, ByteWriter result) {
-            packer.unpackChange(input, payload, result);
-        }
-    }
-
-    private static void listSeatTerms(long event, int section, int firstSeat, int seatCount, LongConsumer terms) {
-        for (int index = 0; firstSeat != Item.NO_SEAT && index < seatCount; index++) {
-            terms.accept(getSeatTerm(event, section, firstSeat + index));
-        }
+            @Override
+            public void unpackChange(ByteReader input, ByteWriter payload, ByteWriter result) {
+                packer.unpackChange(input, payload, result);
+            }
+        };
     }
 }

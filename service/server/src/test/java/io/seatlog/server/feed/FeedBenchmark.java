@@ -16,6 +16,7 @@ import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.Results;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.feed.FeedOptions;
@@ -41,7 +42,7 @@ import java.util.stream.LongStream;
  * and the latency of queries for a seat's owner and history. Arguments: an empty directory, {@code seats} or {@code carts}, and the command count.
  *
  * <p>Timestamps advance as at 400,000 commands/s, and every fifth instance executes early; with {@code -Dinversions=true}, as if without lookahead.
- * An instance has twice {@code -Dholds} commands. Each hold is released, or each
+ * {@code -DclusterVersion=1} compresses carts instead of packing them. An instance has twice {@code -Dholds} commands. Each hold is released, or each
  * tenth cart purchased, 50 instances later. Owners and cart IDs are random below 2^32 and 2^40.
  */
 public final class FeedBenchmark {
@@ -72,6 +73,7 @@ public final class FeedBenchmark {
         this.hasCarts = hasCarts;
         feed = new ChangeFeed(new FeedOptions(
                 directory, CLUSTER_ID, InventorySchema::new, 256 << 20, Long.MAX_VALUE, Duration.ofDays(1)));
+        feed.setClusterVersion(Integer.getInteger("clusterVersion", Epoch.SECOND_CLUSTER_VERSION));
     }
 
     public static void main(String[] arguments) throws Exception {

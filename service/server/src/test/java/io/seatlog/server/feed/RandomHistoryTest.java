@@ -23,9 +23,11 @@ import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.state.Inventory;
+import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Epoch;
 import io.seatlog.feed.BlockReader;
 import io.seatlog.feed.ChangeBlock;
+import io.seatlog.feed.IndexTerms;
 import io.seatlog.mapping.RequestMapper;
 import io.seatlog.mapping.ResponseMapper;
 import io.seatlog.model.RandomCommands;
@@ -45,6 +47,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,7 +61,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares what the feed says about a random history, whose timestamps can decrease, with the state that it left. */
 @Timeout(60)
 @ParameterizedClass
-@ValueSource(longs = {1, 2})
+@ValueSource(longs = {1, 2, 3})
 @Tag("slow")
 class RandomHistoryTest {
     private static final int SEAT_COUNT = 6;
@@ -78,11 +81,13 @@ class RandomHistoryTest {
     private final Map<String, CatalogRecord> successesByRequestId = new HashMap<>();
     private final Map<String, Long> openHolds = new HashMap<>();
     private final List<String> expiredHolds = new ArrayList<>();
+    private final boolean packsChanges;
     private FeedFixture replica;
     private long nowMicros = 10 * SECOND;
 
     RandomHistoryTest(long seed) {
         random = new Random(seed);
+        packsChanges = seed == 3;
         commands = new RandomCommands(random, 20_000);
     }
 
@@ -90,6 +95,7 @@ class RandomHistoryTest {
     void runHistory(@TempDir Path directory) throws Exception {
         replica = new FeedFixture(directory, 0);
         replica.inventory.getCatalog().setClusterVersion(Epoch.SECOND_CLUSTER_VERSION);
+        replica.feed.setClusterVersion(packsChanges ? Epoch.SECOND_CLUSTER_VERSION : Epoch.FIRST_CLUSTER_VERSION);
         for (int round = 0; round < 15; round++) {
             for (int step = 0; step < 200; step++) {
                 nowMicros += 50_000;
@@ -372,7 +378,14 @@ class RandomHistoryTest {
                 if (reader.isSuccessful() && CommandCodec.isCatalogCommand(reader)) {
                     CatalogRecord record = CatalogRecord.decodeChange(reader);
                     Set<Long> terms = new HashSet<>();
-                    new InventorySchema().listIndexTerms(reader, terms::add);
+                    IndexTerms collector = (firstTerm, count) ->
+                            LongStream.range(firstTerm, firstTerm + count).forEach(terms::add);
+                    var schema = new InventorySchema();
+                    if (!packsChanges
+                            || !schema.createPacker(collector)
+                                    .packChange(reader.readPayload(), reader.readResult(), new ByteWriter(1))) {
+                        schema.listIndexTerms(reader.readPayload(), reader.readResult(), collector);
+                    }
                     assertThat(terms).isEqualTo(listExpectedTerms(record));
                     importCount += record.listImportedCarts().size();
                 }
