@@ -1,6 +1,6 @@
 # One retry delayed its whole submission
 
-**Found by** a reviewer (a model), on processes. At 100,000 holds/s, 0.2% of the request IDs were repeated after 400 ms, and the p99 of all commands rose from 212 to 432 ms.
+**Found by** a model, on processes. At 100,000 holds/s, 0.2% of the request IDs were repeated after 400 ms, and the p99 of all commands rose from 212 to 432 ms.
 
 **Cause.** A request ID that is over 250 ms from cluster time [waits for an echo of a majority](delayed-heartbeats-shorten-holds.md). That was decided per submission,
 which is a message of a stream, or the HTTP and unary requests of one turn. Every hedge has such an ID.

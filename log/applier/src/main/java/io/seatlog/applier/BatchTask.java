@@ -6,6 +6,7 @@ import io.seatlog.command.FutureRequestId;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +118,7 @@ final class BatchTask {
         switch (nextStep) {
             case DECODE -> decoded.decodeBatch(current.batch);
             case RESERVE -> reserveRequestIds(current.table);
-            case PREPARE -> decoded.processor.prepareCommands(decoded.newCommands);
+            case PREPARE -> prepareCommands();
             case EXECUTE -> decoded.processor.executeCommands(decoded.newCommands);
             case ENCODE -> encodeResults();
             case STORE -> {
@@ -216,6 +217,22 @@ final class BatchTask {
 
     private boolean hasOnlyNewCommands() {
         return decoded.newCommands.getCount() == entryCount;
+    }
+
+    private void prepareCommands() {
+        if (!wasPreparedAhead() || !decoded.processor.omitCommands(findOmittedEntries())) {
+            decoded.processor.prepareCommands(decoded.newCommands);
+        }
+    }
+
+    private BitSet findOmittedEntries() {
+        var entries = new BitSet(entryCount);
+        for (int entry = 0; entry < entryCount; entry++) {
+            if (outcomes[entry] != EXECUTED) {
+                entries.set(entry);
+            }
+        }
+        return entries;
     }
 
     private void encodeResults() {

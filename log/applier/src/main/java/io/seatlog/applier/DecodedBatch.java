@@ -45,7 +45,7 @@ final class DecodedBatch {
         }
     }
 
-    /** Decodes and prepares {@code batch} for the usual case, in which none of its commands is a retry or has expired. */
+    /** Decodes and prepares {@code batch} for the usual case, in which few of its commands are retries or have expired. */
     void prepareAllCommands(OrderedBatch batch) {
         decodeBatch(batch);
         newCommands.selectCommands(commandIndexes, batch.countCommands(), batch.timestampMicros());

@@ -20,12 +20,15 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class AnnouncedBatchesTest {
     private static final long NOW_MILLIS = 1_800_000_000_000L;
     private static final long NOW_MICROS = NOW_MILLIS * 1000;
     private static final long MAX_BYTES = 1 << 20;
+    private static final int MAX_OMITTED_COUNT = 10;
 
     /** Each result is a running hash of what the prepare step has seen. */
     private static final class PreparingStateMachine implements StateMachine {
@@ -44,6 +47,18 @@ class AnnouncedBatchesTest {
                             .mapToLong(position ->
                                     commands.moveTo(position).getRequestIdLow() + commands.getTimestampMicros())
                             .toArray();
+                }
+
+                @Override
+                public boolean omitCommands(BitSet positions) {
+                    if (positions.cardinality() > MAX_OMITTED_COUNT) {
+                        return false;
+                    }
+                    values = IntStream.range(0, values.length)
+                            .filter(position -> !positions.get(position))
+                            .mapToLong(position -> values[position])
+                            .toArray();
+                    return true;
                 }
 
                 @Override
@@ -81,6 +96,19 @@ class AnnouncedBatchesTest {
         assertThat(stateMachine.preparedCount).hasValue(1);
         assertThat(applier.applyBatch(batch, NOW_MICROS, null).getCount()).isEqualTo(5);
         assertThat(stateMachine.preparedCount).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 1", "11, 2"})
+    void retriesCauseASecondPreparationOnlyIfTheProcessorCannotOmitThem(int retryCount, int expectedCount) {
+        CommandApplier applier = createApplier();
+        applier.applyBatch(createBatch(LongStream.range(0, retryCount)), NOW_MICROS, null);
+        stateMachine.preparedCount.set(0);
+        Batch batch = createBatch(LongStream.range(0, 50));
+        applier.announceBatch(batch, NOW_MICROS, true, MAX_BYTES);
+
+        assertThat(applier.applyBatch(batch, NOW_MICROS, null).getCount()).isEqualTo(50);
+        assertThat(stateMachine.preparedCount).hasValue(expectedCount);
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.command.NewCommands;
 import io.seatlog.command.RecordChunks;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -35,6 +36,7 @@ class CatalogLanesTest {
     private static final int STREAM_COUNT = 150;
     private static final int BATCH_COUNT = 100;
     private static final int BATCH_SIZE = 600;
+    private static final int[] OMITTED_PERCENTS = {1, 3, 3, 10, 30, 0, 3, 3, 99, 100};
 
     private record Draw(RandomCommands stream, CatalogCommand command) {}
 
@@ -64,11 +66,18 @@ class CatalogLanesTest {
     @Test
     void threadsChangeNoResultAndNoCheckpointByte() {
         for (long seed = 0; seed < SEED_COUNT; seed++) {
-            runHistory(seed);
+            runHistory(seed, false);
         }
     }
 
-    private static void runHistory(long seed) {
+    @Test
+    void commandsThatAreOmittedAfterThePreparationHaveNoEffect() {
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            runHistory(seed, true);
+        }
+    }
+
+    private static void runHistory(long seed, boolean omitsCommands) {
         var random = new SplittableRandom(seed);
         long stepMs = seed % 2 == 0 ? 300 : 5_000;
         long capacity = STREAM_COUNT * RandomCommands.CATALOG_SEATS;
@@ -88,13 +97,21 @@ class CatalogLanesTest {
             long timestampMs = clockMs + random.nextLong(4 * stepMs);
             List<CatalogCommand> commands = new ArrayList<>();
             List<CatalogResult> expected = new ArrayList<>();
+            List<CatalogCommand> prepared = new ArrayList<>();
+            var omitted = new BitSet();
             for (Draw draw : drawBatch(streams, timestampMs, random)) {
+                prepared.add(draw.command);
+                // Some batches lose whole lanes and windows.
+                if (omitsCommands && random.nextInt(100) < OMITTED_PERCENTS[batchIndex % OMITTED_PERCENTS.length]) {
+                    omitted.set(prepared.size() - 1);
+                    continue;
+                }
                 commands.add(draw.command);
                 expected.add(model.executeCommand(draw.command, timestampMs, timestampMs));
                 draw.stream.recordResult(draw.command, expected.getLast());
             }
             for (Catalog catalog : catalogs) {
-                List<CatalogResult> results = executeBatch(catalog, commands, timestampMs);
+                List<CatalogResult> results = executeBatch(catalog, prepared, omitted, timestampMs);
                 for (int position = 0; position < commands.size(); position++) {
                     assertThat(results.get(position))
                             .as(
@@ -126,7 +143,8 @@ class CatalogLanesTest {
                 .toList();
     }
 
-    private static List<CatalogResult> executeBatch(Catalog catalog, List<CatalogCommand> commands, long timestampMs) {
+    private static List<CatalogResult> executeBatch(
+            Catalog catalog, List<CatalogCommand> commands, BitSet omitted, long timestampMs) {
         var builder = new BatchBuilder();
         var keys = new CatalogKeys();
         var payload = new ByteWriter(64);
@@ -138,10 +156,17 @@ class CatalogLanesTest {
         batch.selectCommands(IntStream.range(0, commands.size()).toArray(), commands.size(), timestampMs * 1000);
         BatchProcessor processor = catalog.createBatchProcessor();
         processor.prepareCommands(batch);
+        if (!omitted.isEmpty()) {
+            int[] indexes = IntStream.range(0, commands.size())
+                    .filter(index -> !omitted.get(index))
+                    .toArray();
+            batch.selectCommands(indexes, indexes.length, timestampMs * 1000);
+            assertThat(processor.omitCommands(omitted)).isTrue();
+        }
         processor.executeCommands(batch);
         processor.encodeResults(batch);
         int[] offsets = batch.getResultOffsets();
-        return IntStream.range(0, commands.size())
+        return IntStream.range(0, batch.getCount())
                 .mapToObj(position -> ResultCodec.readResult(new ByteReader()
                         .reset(batch.getResultWriter().getArray(), offsets[position], offsets[position + 1])))
                 .toList();

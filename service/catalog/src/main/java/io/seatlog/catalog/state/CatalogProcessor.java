@@ -73,6 +73,16 @@ final class CatalogProcessor implements BatchProcessor {
     }
 
     @Override
+    public boolean omitCommands(BitSet positions) {
+        // The schedule lacks invalid commands, so its positions would differ.
+        if (!invalidPositions.isEmpty()) {
+            return false;
+        }
+        Objects.requireNonNull(scheduled).omitCommands(positions);
+        return true;
+    }
+
+    @Override
     public void executeCommands(NewCommands commands) {
         catalog.executeSchedule(Objects.requireNonNull(scheduled));
     }

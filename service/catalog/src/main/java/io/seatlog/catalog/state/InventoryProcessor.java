@@ -3,6 +3,7 @@ package io.seatlog.catalog.state;
 import io.seatlog.command.BatchProcessor;
 import io.seatlog.command.NewCommands;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -33,6 +34,11 @@ final class InventoryProcessor implements BatchProcessor {
             parts.add(new Part(catalogProcessor, selectCommands(commands, true)));
         }
         parts.forEach(part -> part.processor.prepareCommands(part.commands));
+    }
+
+    @Override
+    public boolean omitCommands(BitSet positions) {
+        return parts.size() == 1 && parts.getFirst().processor.omitCommands(positions);
     }
 
     private static NewCommands selectCommands(NewCommands commands, boolean isForCatalog) {

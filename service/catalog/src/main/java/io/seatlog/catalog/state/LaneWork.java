@@ -3,6 +3,7 @@ package io.seatlog.catalog.state;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import java.util.BitSet;
 
 /** The commands of one lane in one window, and their encoded results. */
 final class LaneWork {
@@ -63,6 +64,15 @@ final class LaneWork {
     /** @param offset where {@link #writeCommand} has started */
     void addCommand(int offset) {
         offsets[count++] = offset;
+    }
+
+    void omitCommands(BitSet positions) {
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            offsets[keptCount] = offsets[index];
+            keptCount += positions.get((int) words[offsets[index] + POSITION]) ? 0 : 1;
+        }
+        count = keptCount;
     }
 
     int getCount() {

@@ -120,6 +120,17 @@ final class ScheduledCommands {
         windowStart = count;
     }
 
+    /** Follows the last {@link #endWindow}, at most once. The lanes stay independent, and their bounds stay valid. */
+    void omitCommands(BitSet positions) {
+        windows.forEach(window -> window.lanes().forEach(work -> work.omitCommands(positions)));
+        windows.removeIf(window -> window.countCommands() == 0);
+        int keptCount = 0;
+        for (int position = 0; position < count; position++) {
+            lanes[keptCount] = lanes[position];
+            keptCount += positions.get(position) ? 0 : 1;
+        }
+    }
+
     List<Window> getWindows() {
         return windows;
     }
