@@ -163,6 +163,26 @@ public final class ResultCodec {
         return result;
     }
 
+    /** Returns the status of the result that starts with {@code firstByte}. */
+    public static CatalogStatus getStatus(int firstByte) {
+        return isSuccess(firstByte) ? CatalogStatus.OK : getConstant(STATUSES, firstByte, "status");
+    }
+
+    /** Returns the seats of a cart's items, or else of its freed ones, and 0 for any other result. Creates no objects. */
+    public static int countSeats(int firstByte, ByteReader remainder) {
+        if ((firstByte & TYPE_MASK) != CART || (firstByte & (HAS_ITEMS | HAS_FREED_ITEMS)) == 0) {
+            return 0;
+        }
+        remainder.skipBytes(TIME_BYTES);
+        remainder.skipVarints(hasDeadline(getConstant(CART_STATES, firstByte & STATE_MASK, "cart state")) ? 2 : 1);
+        int seatCount = 0;
+        for (int itemCount = remainder.readCount(); itemCount > 0; itemCount--) {
+            remainder.skipVarints(3);
+            seatCount += readInt(remainder);
+        }
+        return seatCount;
+    }
+
     private static CatalogResult readSuccess(int header, long timeMs, ByteReader input) {
         if ((header & TYPE_MASK) == CART) {
             CartState state = getConstant(CART_STATES, header & STATE_MASK, "cart state");

@@ -8,6 +8,7 @@ import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.Item;
 import io.seatlog.catalog.ResultCodec;
 import io.seatlog.catalog.state.Catalog;
 import io.seatlog.command.BatchBuilder;
@@ -296,6 +297,15 @@ class CatalogPropertyTest {
                 .isLessThanOrEqualTo(
                         ResultCodec.computeMaxResultBytes(step.command().getOperation(), payload.getLength()));
         CatalogResult result = ResultCodec.readResult(ByteReader.wrap(output.toByteArray()));
+        ByteReader summary = ByteReader.wrap(output.toByteArray());
+        int firstByte = summary.readByte();
+        assertThat(ResultCodec.getStatus(firstByte)).isEqualTo(result.status());
+        assertThat(ResultCodec.countSeats(firstByte, summary))
+                .isEqualTo(
+                        result instanceof CatalogResult.CartResult cart
+                                ? (cart.items().isEmpty() ? cart.freedItems() : cart.items())
+                                        .stream().mapToInt(Item::count).sum()
+                                : 0);
         if (!result.equals(step.result()) || !step.keys().containsAll(accessedKeys)) {
             assertThat(result).as("seed %d: %s", seed, step).isEqualTo(step.result());
             assertThat(accessedKeys).as("seed %d: %s", seed, step).isSubsetOf(step.keys());

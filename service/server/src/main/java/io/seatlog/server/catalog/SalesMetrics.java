@@ -6,10 +6,8 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSna
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.seatlog.catalog.CatalogOperation;
-import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.CommandCodec;
-import io.seatlog.catalog.Item;
 import io.seatlog.catalog.ResultCodec;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
@@ -66,18 +64,15 @@ public final class SalesMetrics implements ExecutionListener, MultiCollector {
             commands.moveTo(results.getCommandIndex(entry));
             CatalogOperation operation = CommandCodec.findOperation(commands);
             if (operation != null && results.getOutcome(entry) == Outcome.EXECUTED) {
-                countResult(operation, ResultCodec.readResult(results.readResult(entry, resultReader)));
+                countResult(operation, results.readResult(entry, resultReader));
             }
         }
     }
 
-    private void countResult(CatalogOperation operation, CatalogResult result) {
-        addCount(commandCounts, getIndex(operation, result.status()), 1);
-        if (result instanceof CatalogResult.CartResult cart) {
-            for (Item item : cart.items().isEmpty() ? cart.freedItems() : cart.items()) {
-                addCount(seatCounts, operation.ordinal(), item.count());
-            }
-        }
+    private void countResult(CatalogOperation operation, ByteReader result) {
+        int firstByte = result.readByte();
+        addCount(commandCounts, getIndex(operation, ResultCodec.getStatus(firstByte)), 1);
+        addCount(seatCounts, operation.ordinal(), ResultCodec.countSeats(firstByte, result));
     }
 
     /** Only the executor writes. */
