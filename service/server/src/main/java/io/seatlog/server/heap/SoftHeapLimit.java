@@ -26,12 +26,23 @@ public final class SoftHeapLimit {
     private static final long MAX_MARGIN_BYTES = 1280L << 20;
 
     /** A collection costs about the same however much garbage it finds, so the margin lasts this long at any load. */
-    private static final long MARGIN_SECONDS = 3;
+    private static final long MARGIN_SECONDS = 4;
+
+    private static final long SAMPLE_SECONDS = 3;
 
     private static final long MAX_ALLOCATION_MARGIN_BYTES = 3L << 30;
 
     /** Clients on many connections cause much garbage and little state, and must not double the heap. */
     private static final int LIVE_BYTES_PER_ALLOCATION_MARGIN_BYTE = 2;
+
+    /**
+     * Beyond the live data of the reference load, the margin may rise quickly to this. With less, the commands that are kept for some seconds
+     * reach the old generation, and cycles then follow each other at once.
+     */
+    private static final long PEAK_MARGIN_BYTES = 1536L << 20;
+
+    private static final long REFERENCE_LIVE_BYTES = 2 * MIN_MARGIN_BYTES;
+    private static final int MARGIN_BYTES_PER_EXCESS_BYTE = 2;
 
     private static final Duration ALLOCATING_INTERVAL = Duration.ofMillis(50);
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
@@ -122,6 +133,9 @@ public final class SoftHeapLimit {
                 Math.max(liveData.getLiveBytes(), stateBytes) + Math.max(0, minMarginBytes - MIN_MARGIN_BYTES),
                 sustainedBytesPerSecond,
                 Runtime.getRuntime().maxMemory());
+        // A replica keeps the memory that it has committed, so a limit below that would only add cycles.
+        newLimitBytes = Math.max(
+                newLimitBytes, Math.min(limitBytes, Runtime.getRuntime().totalMemory()));
         if (isAdjustable && newLimitBytes != limitBytes) {
             limitBytes = newLimitBytes;
             diagnostics.setVMOption(OPTION_NAME, Long.toString(limitBytes));
@@ -131,7 +145,7 @@ public final class SoftHeapLimit {
     /** The heap never shrinks, so a short burst must not count. */
     private void sampleAllocationRate() {
         long elapsedSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - sampledNanos);
-        if (elapsedSeconds >= MARGIN_SECONDS) {
+        if (elapsedSeconds >= SAMPLE_SECONDS) {
             long allocatedBytes = threads.getTotalThreadAllocatedBytes();
             long bytesPerSecond =
                     isServing.getAsBoolean() ? (allocatedBytes - sampledAllocatedBytes) / elapsedSeconds : 0;
@@ -143,8 +157,12 @@ public final class SoftHeapLimit {
     }
 
     static long computeLimitBytes(long liveBytes, long allocatedBytesPerSecond, long maxHeapBytes) {
-        long allocationMarginBytes =
-                Math.min(allocatedBytesPerSecond * MARGIN_SECONDS, liveBytes / LIVE_BYTES_PER_ALLOCATION_MARGIN_BYTE);
+        long excessMarginBytes = MIN_MARGIN_BYTES + MARGIN_BYTES_PER_EXCESS_BYTE * (liveBytes - REFERENCE_LIVE_BYTES);
+        long allocationMarginBytes = Math.min(
+                allocatedBytesPerSecond * MARGIN_SECONDS,
+                Math.max(
+                        liveBytes / LIVE_BYTES_PER_ALLOCATION_MARGIN_BYTE,
+                        Math.min(excessMarginBytes, PEAK_MARGIN_BYTES)));
         long marginBytes = Math.max(
                 Math.clamp(allocationMarginBytes, MIN_MARGIN_BYTES, MAX_ALLOCATION_MARGIN_BYTES),
                 Math.min(liveBytes / LIVE_BYTES_PER_MARGIN_BYTE, MAX_MARGIN_BYTES));

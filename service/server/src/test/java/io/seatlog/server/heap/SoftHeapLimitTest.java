@@ -31,8 +31,16 @@ class SoftHeapLimitTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2000, 100, 2640", "4000, 500, 5500", "8000, 5000, 11072", "2000, 5000, 3000", "1000, 5000, 2048"})
-    void marginFollowsTheAllocationRateUpToHalfOfTheLiveData(long liveMib, long mibPerSecond, long expectedMib) {
+    @CsvSource({
+        "2000, 100, 2640",
+        "5000, 500, 7000",
+        "8000, 5000, 11072",
+        "2000, 5000, 3536",
+        "1500, 5000, 2580",
+        "1280, 5000, 2048"
+    })
+    void marginFollowsTheAllocationRateWithinABoundThatRisesWithTheLiveData(
+            long liveMib, long mibPerSecond, long expectedMib) {
         assertThat(SoftHeapLimit.computeLimitBytes(liveMib << 20, mibPerSecond << 20, Long.MAX_VALUE))
                 .isEqualTo(expectedMib << 20);
     }
