@@ -255,7 +255,8 @@ public final class FeedBenchmark {
                 request.setSeat(index % 2 == 0 ? 0 : random.nextInt(SEAT_COUNT));
             }
             if (index % 4 >= 2) {
-                request.setAtMs(random.nextLong(startMicros, nowMicros - 1000) / 1000);
+                // The events do not exist before the first instance.
+                request.setAtMs(random.nextLong(startMicros + 50 * BATCH_MICROS, nowMicros - 1000) / 1000);
             }
             long startNanos = System.nanoTime();
             new OwnershipFinder(request.build(), SEAT_COUNT).findOwnership(feed);
