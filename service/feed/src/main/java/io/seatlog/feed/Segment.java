@@ -199,15 +199,22 @@ final class Segment {
         return getPageRange(table, findPage(table, rankMicros));
     }
 
-    /** Returns all changes of the page that has {@code rankMicros}. */
-    ChangeBlock readPage(long rankMicros) throws IOException {
+    record StoredPage(int index, Range<Long> range, ByteBuffer bytes) {}
+
+    /** Reads the page that has {@code rankMicros}. */
+    StoredPage readPage(long rankMicros) throws IOException {
         PageTable table = index.readPageTable();
         int page = findPage(table, rankMicros);
-        ByteBuffer bytes;
+        int byteCount = Math.toIntExact(table.offsets()[page + 1] - table.offsets()[page]);
         try (var channel = FileChannel.open(file)) {
-            bytes = FeedFiles.readBytes(
-                    channel, table.offsets()[page], Math.toIntExact(table.offsets()[page + 1] - table.offsets()[page]));
+            return new StoredPage(
+                    page, getPageRange(table, page), FeedFiles.readBytes(channel, table.offsets()[page], byteCount));
         }
+    }
+
+    /** Verifies {@code page}, and returns all of its changes. Reads no file. */
+    ChangeBlock decodePage(StoredPage page) throws DamagedFeedException {
+        ByteBuffer bytes = page.bytes();
         ChangeBlock block = decodeBlock(bytes, packingSchema);
         long afterMicros = block.afterMicros();
         if (bytes.hasRemaining()) {
@@ -219,8 +226,9 @@ final class Segment {
             }
             block = builder.buildBlock(afterMicros, block.throughMicros());
         }
-        if (afterMicros != table.ranks()[page] || block.throughMicros() != table.ranks()[page + 1]) {
-            throw new DamagedFeedException("page " + page + " does not have the range that the index states");
+        if (afterMicros != page.range().lowerEndpoint()
+                || block.throughMicros() != page.range().upperEndpoint()) {
+            throw new DamagedFeedException("page " + page.index() + " does not have the range that the index states");
         }
         return block;
     }
