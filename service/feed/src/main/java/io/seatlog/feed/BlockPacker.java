@@ -23,8 +23,6 @@ final class BlockPacker {
     /** No other shape has this flag without {@link ChangeBlock#SUCCESS_FLAG}. */
     private static final int PACKED_SHAPE = STORED_KEYS_FLAG;
 
-    private static final int EXPECTED_GROWTH_BYTES_PER_CHANGE = 18;
-
     private final ChangeSchema schema;
     private final ByteReader payload = new ByteReader();
     private final ByteReader result = new ByteReader();
@@ -92,10 +90,9 @@ final class BlockPacker {
         ChangePacker packer = schema.createPacker((_, _) -> {});
         ByteReader oldPayloads = ByteReader.wrap(block.columns()[PAYLOADS]);
         ByteReader oldResults = ByteReader.wrap(block.columns()[RESULTS]);
-        int expectedBytes = packedChanges.getRemaining() + EXPECTED_GROWTH_BYTES_PER_CHANGE * block.changeCount();
         var shapes = new ByteWriter(2 * block.changeCount());
-        var payloads = new ByteWriter(oldPayloads.getRemaining() + expectedBytes);
-        var results = new ByteWriter(oldResults.getRemaining() + expectedBytes);
+        var payloads = new ByteWriter(2 * block.countBytes());
+        var results = new ByteWriter(2 * block.countBytes());
         var payload = new ByteWriter(256);
         var slice = new ByteReader();
         for (var oldShapes = ByteReader.wrap(block.columns()[SHAPES]); oldShapes.getRemaining() > 0; ) {

@@ -199,22 +199,15 @@ final class Segment {
         return getPageRange(table, findPage(table, rankMicros));
     }
 
-    record StoredPage(int index, Range<Long> range, ByteBuffer bytes) {}
-
-    /** Reads the page that has {@code rankMicros}. */
-    StoredPage readPage(long rankMicros) throws IOException {
+    /** Returns all changes of the page that has {@code rankMicros}. */
+    ChangeBlock readPage(long rankMicros) throws IOException {
         PageTable table = index.readPageTable();
         int page = findPage(table, rankMicros);
-        int byteCount = Math.toIntExact(table.offsets()[page + 1] - table.offsets()[page]);
+        ByteBuffer bytes;
         try (var channel = FileChannel.open(file)) {
-            return new StoredPage(
-                    page, getPageRange(table, page), FeedFiles.readBytes(channel, table.offsets()[page], byteCount));
+            bytes = FeedFiles.readBytes(
+                    channel, table.offsets()[page], Math.toIntExact(table.offsets()[page + 1] - table.offsets()[page]));
         }
-    }
-
-    /** Verifies {@code page}, and returns all of its changes. Reads no file. */
-    ChangeBlock decodePage(StoredPage page) throws DamagedFeedException {
-        ByteBuffer bytes = page.bytes();
         ChangeBlock block = decodeBlock(bytes, packingSchema);
         long afterMicros = block.afterMicros();
         if (bytes.hasRemaining()) {
@@ -226,9 +219,8 @@ final class Segment {
             }
             block = builder.buildBlock(afterMicros, block.throughMicros());
         }
-        if (afterMicros != page.range().lowerEndpoint()
-                || block.throughMicros() != page.range().upperEndpoint()) {
-            throw new DamagedFeedException("page " + page.index() + " does not have the range that the index states");
+        if (afterMicros != table.ranks()[page] || block.throughMicros() != table.ranks()[page + 1]) {
+            throw new DamagedFeedException("page " + page + " does not have the range that the index states");
         }
         return block;
     }

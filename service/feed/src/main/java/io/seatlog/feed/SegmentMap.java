@@ -97,7 +97,7 @@ public final class SegmentMap {
         for (long cursorMicros = range.lowerEndpoint(); cursorMicros < range.upperEndpoint(); ) {
             Range<Long> page = segment.findPageRange(cursorMicros + 1);
             try {
-                segment.decodePage(segment.readPage(cursorMicros + 1));
+                segment.readPage(cursorMicros + 1);
                 restoreRange(page, segment);
             } catch (IOException exception) {
                 LOGGER.debug("Cannot read the ranks {} of {}: {}", page, segment.file, exception.toString());
@@ -132,9 +132,7 @@ public final class SegmentMap {
             return null;
         }
         try {
-            Segment segment = entry.getValue();
-            // Decoding on this thread leaves the changes in its cache.
-            return segment.decodePage(runRead(() -> segment.readPage(rankMicros)))
+            return runRead(() -> entry.getValue().readPage(rankMicros))
                     .selectRange(entry.getKey().lowerEndpoint(), entry.getKey().upperEndpoint());
         } catch (InterruptedIOException _) {
             return null;
