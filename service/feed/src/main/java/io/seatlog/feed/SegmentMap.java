@@ -171,10 +171,9 @@ public final class SegmentMap {
         Range<Long> range = entry.getKey();
         try {
             Segment segment = entry.getValue();
-            boolean isOldIndex = oldIndexTerms.length > 0 && runRead(segment::hasOldIndex);
             return new Candidates(
                     range,
-                    runRead(() -> segment.findCandidateRanges(isOldIndex ? oldIndexTerms : terms))
+                    runRead(() -> segment.findCandidateRanges(terms, oldIndexTerms))
                             .subRangeSet(range));
         } catch (IOException exception) {
             if (entry.getValue().recordIndexFailure()) {
