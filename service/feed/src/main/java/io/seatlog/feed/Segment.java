@@ -39,9 +39,6 @@ final class Segment {
     private volatile Range<Long> range;
     private volatile long byteCount;
 
-    /** Whether a query has found them. A rebuilt index has them too. */
-    private volatile boolean hasMarkerTerms;
-
     /** @param packingSchema null unless the blocks are packed */
     Segment(Path file, SegmentIndex index, @Nullable ChangeSchema packingSchema) throws IOException {
         this.packingSchema = packingSchema;
@@ -228,15 +225,10 @@ final class Segment {
         return block;
     }
 
-    /**
-     * Returns ranges that include every change with one of {@code terms}.
-     *
-     * @param oldIndexTerms unless empty, they replace {@code terms} in an index of release 0.5.0
-     */
-    RangeSet<Long> findCandidateRanges(long[] terms, long[] oldIndexTerms) throws IOException {
-        boolean isOldIndex = oldIndexTerms.length > 0 && hasOldIndex();
+    /** Returns ranges that include every change with one of {@code terms}. */
+    RangeSet<Long> findCandidateRanges(long[] terms) throws IOException {
         SegmentIndex currentIndex = index;
-        BitSet pages = currentIndex.findPages(isOldIndex ? oldIndexTerms : terms);
+        BitSet pages = currentIndex.findPages(terms);
         RangeSet<Long> ranges = TreeRangeSet.create();
         if (!pages.isEmpty()) {
             PageTable table = currentIndex.readPageTable();
@@ -246,16 +238,12 @@ final class Segment {
     }
 
     /** Whether release 0.5.0 has written the index. */
-    private boolean hasOldIndex() throws IOException {
-        if (hasMarkerTerms) {
-            return false;
-        }
+    boolean hasOldIndex() throws IOException {
         for (long term : IndexBuilder.MARKER_TERMS) {
             if (!index.findPages(new long[] {term}).get(0)) {
                 return true;
             }
         }
-        hasMarkerTerms = true;
         return false;
     }
 

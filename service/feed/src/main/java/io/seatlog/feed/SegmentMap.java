@@ -171,9 +171,10 @@ public final class SegmentMap {
         Range<Long> range = entry.getKey();
         try {
             Segment segment = entry.getValue();
+            boolean isOldIndex = oldIndexTerms.length > 0 && runRead(segment::hasOldIndex);
             return new Candidates(
                     range,
-                    runRead(() -> segment.findCandidateRanges(terms, oldIndexTerms))
+                    runRead(() -> segment.findCandidateRanges(isOldIndex ? oldIndexTerms : terms))
                             .subRangeSet(range));
         } catch (IOException exception) {
             if (entry.getValue().recordIndexFailure()) {
