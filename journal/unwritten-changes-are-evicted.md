@@ -41,7 +41,7 @@ Only retention raises the floor, see [where the history starts](feed-history-sta
 | Durable commands, million/s | 5.0, 4.7, 5.1 | 9.3, 5.9, 9.0 |
 | A seat's owner, median ms | 0.8, 0.9, 0.8 | 1.6, 2.6, 1.4 |
 
-A backlog of a quarter now wakes the writer at once. The higher CPU time was not traced.
+A backlog of a quarter now wakes the writer at once. The higher CPU time was [mostly noise](feed-packing.md#wrong-guesses).
 
 ## Tests
 
