@@ -30,4 +30,17 @@ A batch with a duplicate took 22% longer, and now takes 4 to 5% longer. The rest
 | Look up old IDs when a batch is announced, and prepare only the others | Not built: the executor's thread would scan every batch once more, and a failover's first attempts have not executed by then |
 | Hold every ID above some lower age for a lookup | Not built: it needs a second threshold, and delays failovers |
 
+## On processes
+
+Three replicas and the generator shared six cores, at 50,000 commands/s for 25 s. Other work kept the machine's load average at 50 to 80 in most runs, so these do not settle a difference of 5%.
+Every run is listed, with the p99 of the first attempts in ms. Every check was clean. Five replicas at 600,000/s were not measured.
+
+| Cluster | Started by `bench` | With `--config`, alternately |
+|---|---|---|
+| 0.5.0, with retries | | 588; 583; 512 |
+| Now, without retries | 240 | 243; 236; 543 |
+| Now, with retries | 238; 236 | 3,383; 269; 505 |
+
+The run with 3,383 ms refused 11%. Its slowest commands waited 76 and 164 ms for their two syncs, against 2 to 13 ms in three other runs. Its last 12 seconds had a p99 of 235 to 276 ms.
+
 **Tests.** `CatalogLanesTest.commandsThatAreOmittedAfterThePreparationHaveNoEffect` and `AnnouncedBatchesTest`.
