@@ -207,3 +207,38 @@ Pitfalls:
 
 4. Does the full size hold 600,000 commands/s within twice the limit, 406 ms, through a kill and a restart at the peak, and does the restarted replica serve within 60 s?
    On one machine, five such states compete for its cores, memory and disk. This takes five voters and one load machine, once before the changes, for profiles, and once after them.
+
+## The fourth table
+
+On "Repeat a change of members while the feeds' first reports are missing", before the changes for speed in 0.6.0. One run offered 600,000 commands/s for 170 s on a Zen 4, and Frankfurt was killed after 52 s and started 10 s later.
+Two voters ran a sampling profiler for 20 s, and Frankfurt during its restart. All 66,400,780 commands and five final states were checked. **Both targets, 406 ms and 60 s, are missed.**
+
+| Job or phase | Limit, and how it is counted | Measured | Why the last were last |
+|---|---|---|---|
+| **Command, ms: typical, slowest 1%** | | | |
+| Client, network, front end | 2: the round trip to the voter | 222, from the medians | The client queues for credits |
+| Admission and batching | 0 | 254, 419 | The offered rate is above the executors' |
+| Both syncs | 1 | 3.5, 12 | Steal: 1.9 for both in Virginia |
+| Quorum | 115 to 200, by region; up to 250 while Frankfurt is down | 177, 267 | Sao Paulo |
+| Announcements and dependencies | 0 in the three far regions | 25, 200 | Late announcements of voters with steal |
+| Executor's queue | 0 | 24, 372 | Sydney, which also stopped serving for 23 s. Virginia had 9 and 34 |
+| Execution | 0.2, as above | 28, 463 | The same |
+| **At the client: p50, p99** | **203** | **734, 1,660** | |
+| **Executed per second** | 2,000,000, as above | **387,000**, with 35% refused; 403,000 before the kill | The executor takes 1.4 to 1.7 µs per command, and its lanes as much |
+| **Machines, s: half, last** | | | |
+| Loading 100,000,000 carts | 50, as above | 320 | One executor thread, 75 to 92% busy |
+| Restart of all five, idle: files read | 3: 4.5 GB at 1.4 GB/s | 5.6, 14 | Tokyo, before it began to read |
+| The same: state restored | 5 more, as above | 23, 42 | Tokyo and Frankfurt took twice as long as the others |
+| **Frankfurt's restart, s after its start** | | | |
+| Files read | 5: 7 GB | 13 | 7 s passed before the first read, while the host backed 9 GB of heap |
+| State restored | 5 more | 64 | The restore's threads got 2 cores, the compiler 0.6, and the host withheld 2.5 to 3.6 |
+| Serving | 26, for the backlog of 31 s at the executor's limit | **153, after the load had ended** | Its transport waited 1.2 cores for a vCPU. It came to need a peer's checkpoint, and restored twice |
+| **Cores of 8 per voter before the kill, range** | | | |
+| Computing: user time | | 2.7 to 3.4 | Executor 0.55 to 0.67, lanes 0.53 to 0.71, collector 0.4 to 0.6, helpers 0.3, front end 0.3 to 0.4, all with system time |
+| Sending: transport thread, tunnel and interrupts | | 0.7 to 0.9 | |
+| Disk: I/O wait | | 0.1 | 40 MB/s |
+| Waiting for the host: steal | | 0.3, 1.0, 2.0, 2.2, 2.3 | Afterwards 0.3 to 2.8, and 2.2 on the load machine |
+| Idle | | 1.7 to 3.8 | The lanes wait 0.4 cores for a vCPU |
+
+The executor's samples were 43% its own lane, 22% other lanes that no helper had started, and 11% waking and awaiting helpers. Prefetching was 44% of its own lane, and over half of the others.
+The collector ran a major cycle of 1.3 s every 3 to 4 s: ZGC starts a minor one at 95% of the soft limit, which takes 0.7 of the margin's 1.25 GiB.
