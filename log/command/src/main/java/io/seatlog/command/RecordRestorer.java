@@ -5,11 +5,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -30,7 +28,6 @@ final class RecordRestorer {
 
     private final Queue<CompletableFuture<?>> pendingBatches = new ArrayDeque<>();
 
-    private final ForkJoinPool pool = Objects.requireNonNullElse(ForkJoinTask.getPool(), ForkJoinPool.commonPool());
     private final List<byte[]> chunks;
     private final List<RecordTable> tables;
     private final RecordParts.PartitionFilter filter;
@@ -75,10 +72,17 @@ final class RecordRestorer {
         for (int lane = 0; lane < LANE_COUNT; lane++) {
             List<Block> blocks = lanes.get(lane);
             if (!blocks.isEmpty()) {
-                laneTasks[lane] = laneTasks[lane].thenRunAsync(() -> blocks.forEach(Block::restoreRecords), pool);
+                laneTasks[lane] = laneTasks[lane].thenRunAsync(
+                        () -> blocks.forEach(Block::restoreRecords), RecordRestorer::forkTask);
             }
         }
         pendingBatches.add(CompletableFuture.allOf(laneTasks.clone()));
+    }
+
+    /** Selects the pool as a parallel stream does. */
+    private static void forkTask(Runnable task) {
+        // A thread of a pool that waits for a future runs such tasks meanwhile, but no wrapped ones.
+        var _ = (task instanceof ForkJoinTask<?> completion ? completion : ForkJoinTask.adapt(task)).fork();
     }
 
     private void awaitBatches(int maxPendingCount) {

@@ -114,7 +114,8 @@ class ArchitectureTest {
     /** These restore a large state on the common pool, and their results do not depend on its schedule. */
     private static final Set<String> PARALLEL_CLASSES = Set.of("RecordRestorer", "TableRestorer", "IndexRebuilder");
 
-    private static final Pattern COMMON_POOL_MEMBER = Pattern.compile("java\\..*\\.(parallel\\w*|\\w*Async)\\(.*");
+    private static final Pattern COMMON_POOL_MEMBER =
+            Pattern.compile("java\\..*\\.(parallel\\w*|\\w*Async|ForkJoinTask\\.(adapt|fork))\\(.*");
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
