@@ -4,6 +4,7 @@ import io.seatlog.cluster.PidFile;
 import io.seatlog.cluster.ReplicaProgram;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.ThreadPriority;
 import io.seatlog.server.EarlierClusterException;
 import io.seatlog.server.Release;
 import io.seatlog.server.SeatServer;
@@ -41,6 +42,12 @@ final class ServerCommand implements Callable<Integer> {
     private static final long HEAP_BYTES_PER_SEAT = 20;
 
     private static final long HEAP_BYTES_PER_CHECKPOINT_BYTE = 2;
+
+    /**
+     * With so many cores, a restart starts eight or more optimizing compilers at once. Its catch-up leaves them idle cores,
+     * so a low priority only protects the other processes of the machine.
+     */
+    private static final int MIN_SPARE_CORE_COUNT = 16;
 
     private volatile @Nullable SeatServer startedServer;
     private long startupLogBytes;
@@ -82,6 +89,9 @@ final class ServerCommand implements Callable<Integer> {
         logIdentity(config, name, host);
         long seatCount = config.getSeatCount() + config.getCatalogSeats();
         Path checkpoint = replica.dataDirectory.resolve(StorageFiles.SNAPSHOT_DATA);
+        if (Files.exists(checkpoint) && Runtime.getRuntime().availableProcessors() >= MIN_SPARE_CORE_COUNT) {
+            ThreadPriority.lowerCompilerThreads();
+        }
         startupLogBytes = StorageFiles.countLogBytes(replica.dataDirectory);
         SoftHeapLimit.startAdjusting(
                 () -> estimateStateBytes(seatCount, checkpoint.toFile().length()) + getStartupLogBytes(),
