@@ -173,7 +173,7 @@ final class CoreComponents {
                 clock,
                 outbox,
                 counters);
-        heartbeats = new Heartbeats(config, store, allocator, rejoin, detector, load, tableLimit, clock, outbox);
+        heartbeats = new Heartbeats(config, store, feed, allocator, rejoin, detector, load, tableLimit, clock, outbox);
         statusReporter = new StatusReporter(
                 heap,
                 counters,

@@ -17,6 +17,7 @@ import io.seatlog.core.protocol.liveness.Peer;
 import io.seatlog.core.protocol.liveness.TimestampLead;
 import io.seatlog.core.protocol.rejoin.PeerRecords;
 import io.seatlog.core.protocol.rejoin.Rejoin;
+import io.seatlog.core.protocol.results.ExecutorFeed;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.core.protocol.store.InstanceStore;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 final class Heartbeats {
     private final CoreConfig config;
     private final InstanceStore store;
+    private final ExecutorFeed feed;
     private final TimestampAllocator allocator;
     private final Rejoin rejoin;
     private final PeerRecords records;
@@ -43,6 +45,7 @@ final class Heartbeats {
     Heartbeats(
             CoreConfig config,
             InstanceStore store,
+            ExecutorFeed feed,
             TimestampAllocator allocator,
             Rejoin rejoin,
             FailureDetector detector,
@@ -52,6 +55,7 @@ final class Heartbeats {
             Outbox outbox) {
         this.config = config;
         this.store = store;
+        this.feed = feed;
         this.allocator = allocator;
         this.rejoin = rejoin;
         this.records = rejoin.getRecords();
@@ -88,7 +92,9 @@ final class Heartbeats {
         long now = clock.getMonotonicMicros();
         sentAt = now;
         clockExchange.sendReports();
-        long leadMicros = rejoin.isVoting() && !isSuspended ? lead.updateLead() : 0;
+        long leadMicros = rejoin.isVoting() && !isSuspended
+                ? lead.updateLead(feed.getProgress().watermark())
+                : 0;
         if (allocator.hasSlowDisk() && detector.getSuspectedMask() == 0) {
             // A later timestamp could leave the synced reservation, and its proposal would then wait for the disk.
             leadMicros = Math.min(leadMicros, Timeouts.HEALTHY_SYNC);

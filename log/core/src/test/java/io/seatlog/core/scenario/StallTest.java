@@ -92,6 +92,26 @@ class StallTest extends Scenario {
         assertCommittedUnchanged(x);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {R0, R3})
+    void stallsOfAReplicaWithAnExecutionBacklogDelayNoOther(int faulty) {
+        getReplica(faulty).isExecutorStalled = true;
+        runLoad(6 * SECOND, faulty, _ -> false);
+        for (int stall = 0; stall < 4; stall++) {
+            getReplica(faulty).pauseProcess();
+            runLoad(300 * MILLISECOND, faulty, _ -> false);
+            getReplica(faulty).resumeProcess();
+            runLoad(SECOND, faulty, _ -> false);
+        }
+        assertSlowestLatency(270 * MILLISECOND);
+
+        // The lead ends with its cause.
+        getReplica(faulty).isExecutorStalled = false;
+        runFor(1500 * MILLISECOND);
+        attempts.add(submitRequest(faulty, createRequest("own", KEY)));
+        assertSlowestLatency(270 * MILLISECOND);
+    }
+
     @Test
     void shortSilenceCausesNoAbstentionWhileAnotherReplicaIsDown() {
         crashReplicas(R4);

@@ -20,6 +20,9 @@ public final class TimestampLead {
     /** A replica is catching up while its decided watermark trails a peer's by more than this. */
     private static final long CATCH_UP_LAG = 700_000;
 
+    /** It also is while this much awaits execution. That saturates its cores, and it has no clients that a lead could delay. */
+    private static final long BACKLOG_LAG = 2 * Timeouts.REQUEST_DEADLINE;
+
     /** Differences in distance cause less lateness than this. */
     private static final long MIN_LATENESS = 150_000;
 
@@ -49,7 +52,7 @@ public final class TimestampLead {
     }
 
     /** Takes a sample, and returns the lead in microseconds. */
-    public long updateLead() {
+    public long updateLead(long executedWatermark) {
         long now = clock.getMonotonicMicros();
         if (now - windowStartedAt >= WINDOW) {
             windowStartedAt = now;
@@ -59,7 +62,9 @@ public final class TimestampLead {
         latenessByWindow[WINDOW_COUNT] = Math.max(latenessByWindow[WINDOW_COUNT], measureLateness());
 
         long lagThreshold = store.getDecidedWatermark() + CATCH_UP_LAG;
-        if (detector.hasQuorum() && detector.getPeerMask(peer -> peer.getDecidedWatermark() > lagThreshold) == 0) {
+        if (detector.hasQuorum()
+                && store.getDecidedWatermark() - executedWatermark <= BACKLOG_LAG
+                && detector.getPeerMask(peer -> peer.getDecidedWatermark() > lagThreshold) == 0) {
             behindSince = 0;
         } else if (behindSince == 0) {
             behindSince = now;
