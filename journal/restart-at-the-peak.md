@@ -71,3 +71,44 @@ The other four executed only about 400,000 commands/s for 30 s of that time, whi
 
 At the peak on separate machines, captures took 7.8% of the executors' samples, and the events' status records were 31% of that. Each slice drained every table, so the busy events were written again
 for as long as the carts took. A slice now stops at the first table that has more, and the events are prefetched.
+
+## For 0.6.0: a target of 60 s
+
+In [the fourth table](where-the-time-goes.md#the-fourth-table), the restore took 51 s on a busy host, beside a transport thread that waited 1.2 cores for a vCPU. The pulls fell behind the peers' 30 s, and the replica needed a checkpoint.
+A replica serves after `S + (age + downtime + S) / (r − 1)`, where S is the start with the restore, and r the executor's rate divided by the load. At r = 2, each second of S thus counts twice.
+
+One replica with 100,000 events was killed after about a minute at 600,000 commands/s, and restarted from copies of those files on 8 cores of a shared Xeon. The builds alternated, and each row includes those above it.
+
+| Change | Restore, s | The process's CPU time until then, s | The collector's, s |
+|---|---|---|---|
+| Before | 9.6, 8.9, 8.1, 8.1 | 83, 82, 74, 75 | 5.7, 5.0, 5.0 |
+| A partition's changes are skipped up to its image; the restore has its own threads | 8.0, 17.4, 7.2, 7.2 | 77, 88, 67, 67 | 5.0, 4.2, 4.0 |
+| Segments are sized before their image; fewer prefetches; one read buffer per thread | 6.2, 6.7, 6.5, 6.0 | 56, 61, 60, 56 | 2.7, 3.4, 2.9 |
+| The heap is prepared for the log's size too | 6.2, 7.8, 6.3, 5.7 | 55, 68, 57, 54 | 1.8, 1.6, 1.5 |
+
+The second run of each row met other load, and has no figure for the collector. The last change raises the RSS by 0.5 GiB, to 0.2 above the first row.
+Profiles divide the third row: the rehashes were 5% of the restore's threads, prefetching events that were already cached 4%, and prefetching new cells 3%.
+
+**Skipping needs no new format.** The manifest has each image's partitions, and the order of a restore already put an image before the first delta that it needs. Earlier deltas are what pruning drops once the image is the oldest (`RecordParts`).
+
+**What gained nothing.** The scan of the cells took either 2 or 9% of the restore in `loadCart`, by run. I guessed cache misses, and then false sharing; neither a prefetch nor a cart per scan changed it. It is unexplained.
+
+**The files.** Verifying the checkpoint and reading the log take 3.5 s, which is the disk's 1.4 GB/s. Verifying only in the restore would save half, but a replica with a damaged disk would then vote, against a promise.
+Restoring during the verification would save up to 3 s at full size, and would have to be undone after damage. Neither is built.
+
+### What a restart costs the others
+
+On one machine with 32 cores, `platform-kill-one` had its worst seconds, with a p99 of 800 ms, while the restarting process ran 31 threads for a restore of 75 MB and ten optimizing compilers.
+Each surviving replica then waited 6 cores for a processor, and its executor's queue and execution were the slow phases. On separate machines the others waited for the late announcements instead.
+
+| Change | Gain | Cost |
+|---|---|---|
+| The restore has one thread per 25 MB, at a low priority (`RestoreThreads`) | Not measured alone; see below | On saturated cores, 7.5 to 11 s instead of 3.1 to 3.5 |
+| With 16 or more cores, a restart lowers the optimizing compilers at once | The same | A later end of the catch-up on saturated cores |
+| A replica with 5 s of backlog [stamps ahead](timestamp-lead.md) | In virtual time, its stalls of 300 ms raise the others' slowest answer to at most 270 ms, instead of 325 and 355 (`StallTest`) | If the backlog ends abruptly, its first commands take up to 600 ms longer |
+
+Eight cores of a shared machine could barely judge the first two. Five replicas saturated them during any restart: the p99 was 692 ms before, 987 with the first change, and 1,031 with both, in one run each.
+With three replicas at 150,000/s and the thread counts of 32 cores, four of six runs had 0.7 to 9 cores of steal or a build beside them, and a p99 of 856 to 2,793 ms with any code.
+The two quiet ones had 389 ms before and 369 with both changes. Their worst seconds after the restart had 516 and 453 ms, and only the first served again within the remaining 18 s.
+
+The optimizing compiler takes 12 s of CPU time in a restart, of which 5 are for the catalog, and about 2 for code that only the start uses. Excluding that code was not tried.
