@@ -112,3 +112,5 @@ With three replicas at 150,000/s and the thread counts of 32 cores, four of six 
 The two quiet ones had 389 ms before and 369 with both changes. Their worst seconds after the restart had 516 and 453 ms, and only the first served again within the remaining 18 s.
 
 The optimizing compiler takes 12 s of CPU time in a restart, of which 5 are for the catalog, and about 2 for code that only the start uses. Excluding that code was not tried.
+
+[At full size](where-the-time-goes.md#the-fifth-table), a replica then served 73 s after its start on quiet hosts, and only after the load in three other runs. **The 60 s are missed.**

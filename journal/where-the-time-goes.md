@@ -242,3 +242,55 @@ Two voters ran a sampling profiler for 20 s, and Frankfurt during its restart. A
 
 The executor's samples were 43% its own lane, 22% other lanes that no helper had started, and 11% waking and awaiting helpers. Prefetching was 44% of its own lane, and over half of the others.
 The collector ran a major cycle of 1.3 s every 3 to 4 s: ZGC starts a minor one at 95% of the soft limit, which takes 0.7 of the margin's 1.25 GiB.
+
+## The fifth table
+
+On "Record each second's p99 with retries on five replicas", after the changes for speed, on a Zen 4. Four runs offered 600,000 commands/s. In each, one voter was killed at the peak and started 10 s later. `bench` had `-Xms10g -XX:+AlwaysPreTouch`.
+Tokyo's machine was replaced three times for its steal, twice after the first run. **No run met the p99 of 406 ms or the 60 s.**
+
+| Load; the kill | Steal: the voters from Sydney to Sao Paulo; the load machine | Executed per second; refused | p50, p99, ms | Files read, state restored, serving: s after the start | Check |
+|---|---|---|---|---|---|
+| 140 s; Frankfurt after 40 | 1.2, **3.7**, 0.8, 0.1, 0.2; 0.4 | 517,000; 13.8% | 271, 1,159 | 7.5, 36, 102 (12 after the load) | Clean |
+| 130 s; Virginia after 30 | 0.9, 0.4, 0.2, 0.3, 0.4; 1.2 | 596,000; 0.7% | 226, 906 | 7.5, 27, **73** | Clean |
+| 130 s; Frankfurt after 30 | 0.2, 1.0, 0.4, **4.3**, 0.2; **4.3** | 570,000; 5.0% | 318, 1,180 | 7.3, 31, 91 (2 after the load) | Incomplete, without a violation: I stopped the voters before Virginia's events were compared |
+| 130 s; Tokyo after 30 | 0.3, 1.7, 0.3, 0.1, 0.1; **4.0** | 600,000; none | 249, 1,146 | 8.2, 40, 167 (77 after the load) | Clean |
+
+In the first and third run, the voter with the most steal fell behind from the start, so the kill left three healthy ones. In the last, Tokyo lost 2.2 to 3.5 cores during its catch-up, filled its backlog and fetched a checkpoint.
+There the generator was up to 400 ms late, and the worst seconds came before the kill. From the kill on, the median second of each ten had a p99 of 282 to 448 ms.
+The table below is the second run, with 78,028,407 commands checked. Sydney's feed ran out of disk space for its last 11 s.
+
+| Job or phase | Limit, and how it is counted | Measured | Why the last were last |
+|---|---|---|---|
+| **Command, ms: typical, slowest 1%** | | | |
+| Client, network, front end | 2: the round trip to the voter | 12, from the medians | |
+| Admission and batching | 0 | 2.7, 412 | While Virginia started, the slowest of the other four limited the rate. All refusals came in those 20 s |
+| Both syncs | 1 | 1.8, 3.8 | |
+| Quorum | 115 to 200, by region; up to 250 while Virginia is down | 202, 234 | |
+| Announcements and dependencies | 0 in the three far regions | 1.1, 3.5 | |
+| Executor's queue | 0 | 2.7, 200 | Sydney, whose typical command waited 78 ms. Frankfurt's slowest waited 0.6 |
+| Execution | 0.2, as above | 4.4, 156 | The same; Sydney's executor was 83% busy, and its host withheld 1.1 cores during the restart |
+| **At the client: p50, p99** | **203** | **226, 906**; the best second had a p99 of 217 | The median second of each ten had 225 to 823 |
+| **Executed per second** | 2,000,000, as above | **596,000**, with 0.7% refused | The executor takes 1.1 to 1.4 µs per command, and its lanes 1.4 to 1.8 |
+| **Machines, s: half, last** | | | |
+| Loading 100,000,000 carts, on an earlier commit | 50, as above | 288 | One executor thread, 90 to 97% busy |
+| Restart of all five, idle: files read | 3, as above | 5.0, 6.5 | |
+| The same: state restored | 5 more, as above | 19, 21 | Sydney, which had the largest files. In other runs, Virginia's restore once took 44 and once 72 s |
+| **Virginia's restart, s after its start** | | | |
+| Files read | 5, as above | 7.5 | 3 s precede the first read |
+| State restored | 5 more | 27 | The restore's threads got 2.1 to 4.5 cores, beside the pulls, the compiler and the heap's growth |
+| Serving | 26, as above | **73** | The backlog of 39 s shrank by 0.8 s per second. The executor was 93% busy, with 2.8 cores idle |
+| **Cores of 8 per voter before the kill, range** | | | |
+| Computing: user time | | 3.0 to 3.7 | Executor 0.66 to 0.83, lanes 0.8 to 1.1, helpers 0.3 to 0.4, collector 0.3 to 0.4, front end 0.15 to 0.33, all with system time |
+| Sending: transport thread, tunnel and interrupts | | 0.9 to 1.0 | |
+| Disk: I/O wait | | 0.1 | 65 MB/s |
+| Waiting for the host: steal | | 0.2 to 0.8 | |
+| Idle | | 2.6 to 3.5 | The lanes wait 0.1 to 0.3 cores for a vCPU |
+
+The RSS was 14.2 to 14.6 GiB before the kill, and reached 16.3 to 16.9.
+
+### What stands in the way at 0.6.0
+
+- **The executor's headroom, for both targets.** It is two thirds busy or more at the peak, so a host that withholds one core causes a queue, and admission then delays all regions.
+- **A backlog executes at only 1.8 times the peak,** 0.9 µs per command, without any steal. After a restore in 27 s, the 60 s need 2.1 times. The executor also ran a quarter of the time in lanes that no helper had started, in the fourth table's catch-up. More helpers in a backlog were not tried.
+- **The restore takes three times its limit when idle, and four times under load.** On the quieter hosts, an idle one took 12 to 15 s, against 14 to 17 s in the fourth table.
+- **The hosts.** Only one of five runs had no machine with over 2 cores of steal. Dedicated machines were not measured.
