@@ -25,7 +25,7 @@ commands were refused, a waiting new command blocked all others.
 **Cost.** A mixed submission is copied once. Each waiting command costs the local executor one more lookup. No format or message changes.
 
 **On processes.** The first case was repeated with all five replicas on six cores. Its limit is a p99 of 300 ms, and it passed once, with 275 ms. Later, at a load average of 50 to 80, it
-failed with 896, 652 and 499 ms, and so did its control without retries, with 957 and 322 ms; 0.5.0 had 577 ms. It needs another run on an idle machine. [Three replicas](cost-of-retries.md#on-processes) show the gain.
+failed with 896, 652 and 499 ms, and so did its control without retries, with 957 and 322 ms; 0.5.0 had 577 ms. A tester then had 232 ms on 12 cores, and 279 ms for the control. [Three replicas](cost-of-retries.md#on-processes) show the gain.
 
 At 20,000 holds/s with 0.5% of retries, 8 s gave 381 ms, against 398 for 0.5.0. A run of 20 s showed that the first 7 s set that p99. From then on each second had 211 to 224 ms,
 against 296 to 431 for 0.5.0, whose slowest commands waited 241 ms in admission instead of 18.
@@ -33,4 +33,4 @@ against 296 to 431 for 0.5.0, whose slowest commands waited 241 ms in admission 
 **Tests.** In `JoiningTest`, `oldRequestIdDoesNotDelayTheRestOfItsSubmission`, `onlyRequestIdThatIsNotCurrentWaitsForTheClock` and `retryThatWaitsForTheClockJoinsAndIsNeverProposed`; `PacedQueueTest`.
 
 The new inputs of the executor shift the simulator's schedules. The planted `EARLY_RETIREMENT` of `EpochChangeTest` is now found at the second change of members
-instead of the first, so the test no longer names the epoch. Two other cases showed [a needless refusal](slow-executors.md#the-wait-before-a-refusal), which is fixed.
+instead of the first, so the test names that epoch; a tester (a model) checked that change. Two other cases showed [a needless refusal](slow-executors.md#the-wait-before-a-refusal), which is fixed.

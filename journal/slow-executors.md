@@ -46,6 +46,8 @@ They keep voting while their instance stores have room, and then catch up from a
 
 ## What stands in the way
 
+On processes, a tester (a model) saw about 75% refusals beside two slow executors and one killed replica; that was not compared with the earlier rule. In simulation:
+
 With one replica down and two slow executors, 5% were refused before and after, although two executors were fast enough. Ignoring a quorum's executor would let [one fast replica overload the others](lagging-quorum-throttles-retries.md).
 
 **Tests.** `AdmissionTest.refusesOnlyForTheExecutorsOfAQuorum`, and in `OverloadSimulationTest` `longStallsOfAllExecutorsCauseNoLastingOverload` and `twoExecutorsBelowTheLoadDelayNoOtherRegion`.

@@ -624,7 +624,7 @@ class EpochChangeTest {
         "FOUNDING_TWICE, 'FOUNDING: R1 founds epoch 3, in which it has voted'",
         "RETURNING_MEMBER, 'starts, but the lowest committed seal is'",
         "IGNORED_SEAL, 'SEAL: R0 applies'",
-        "EARLY_RETIREMENT, 'whose final state only 1 members'"
+        "EARLY_RETIREMENT, 'retires epoch 2, whose final state only 1 members'"
     })
     void checksFindThePlantedBug(EpochBug bug, String expectedOutcome) {
         Simulation.Result result = runWithBug(3, bug, () -> {
