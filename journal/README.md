@@ -18,6 +18,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [The benchmarks before 0.5.0](benchmarks-before-0.5.0.md)
 - [Bounded memory beside a slow replica](bounded-memory.md)
 - [Which events the live page lists](busiest-events.md)
+- [Carts with many events in the front end and the checker](carts-on-the-wire.md)
 - [The interfaces of the catalog](catalog-api.md)
 - [The speed of the catalog's executor](catalog-executor.md)
 - [Executing the catalog in lanes](catalog-lanes.md)
@@ -44,18 +45,21 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [The compiler's share of a sale's first minute](compiler-share.md)
 - [Conflict detection for votes](conflict-detection.md)
 - [A congested disk](congested-disk.md)
+- [What retries cost the other commands](cost-of-retries.md)
 - [Turns that skip the critical path](critical-path-turns.md)
 - [Emulating the WAN on datagrams](datagram-emulation.md)
 - [Layout of the deduplication table](deduplication-table.md)
 - [Freeing a laggard's reserve without a snapshot](discarded-backlog.md)
 - [Sending past a slow sync](early-messages.md)
 - [Epochs](epochs.md)
+- [Why the peak fails on some machines](executor-on-virtual-machines.md)
 - [Taking work off the executor's thread](executor-pipeline.md)
 - [Carts in columns by default, a cheaper writer, and the index's collisions](feed-columns-and-index.md)
 - [The feed's CPU time, and carts at catch-up speed](feed-cpu-and-cart-columns.md)
 - [A feed cursor that works on any replica](feed-cursor.md)
 - [History that a snapshot skips](feed-history-in-snapshots.md)
 - [The change feed on disk](feed-on-disk.md)
+- [Packed carts in the feed, and a replica's disk traffic](feed-packing.md)
 - [Applying the feed to a backup](feed-replay.md)
 - [The cluster version of a new cluster](first-cluster-version.md)
 - [Threads and encoding in the front end](front-end-threading.md)
@@ -113,6 +117,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Simulator: what makes random schedules find bugs](simulator-design.md)
 - [Bugs that the simulator found in the core](simulator-findings.md)
 - [Bounding the memory of slow clients](slow-clients.md)
+- [Executors that are slow, or stall for long](slow-executors.md)
 - [How snapshots are laid out and paced](snapshot-layout.md)
 - [The highest rate](throughput.md)
 - [A late replica stamps ahead](timestamp-lead.md)
@@ -125,6 +130,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Telling a torn tail from damage](wal-torn-tail-detection.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The whole target at once](whole-target.md)
+- [Executing carts on many events](wide-carts.md)
 
 ## Bugs and their fixes
 
@@ -266,6 +272,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [The feed's users took a result for the whole change](result-taken-for-whole-change.md)
 - [A resumed replica steps back to its own earlier time](resumed-replica-steps-back.md)
 - [Retries overran saturated links](retries-overrun-saturated-links.md)
+- [One retry delayed its whole submission](retry-delays-its-batch.md)
 - [A retry's waits leave nothing of the 5 s bound](retry-waits-exceed-bound.md)
 - [A revoked token on an open request, and callers that disabled the proxies](revoked-token-and-proxies.md)
 - [What `--trust-clients`, logs before 0.4.0 and `--allow-stale` cannot know](rewind-and-old-logs-need-an-operator.md)

@@ -53,3 +53,25 @@ The first lane takes half of the executor's time: 1.15 µs for each of its comma
 | Two threads take turns on the first lane, and each prefetches while the other executes | 15% | Lockstep again, and the hot event's lines move at each turn |
 | Carts and owners in phases before and after the lanes | 25% | Three barriers per window instead of one |
 | An owner's bucket and limit counts in one page | 4% | A new layout of both tables |
+
+## Against release 0.5.0
+
+Each release ran with its own `bench`, alternately, with fsync and TLS between the peers. The new generator takes less CPU time, which is part of the gain. Every check was clean.
+The new code is "Record each second's p99 with retries on five replicas". Cells have the p99 in ms, and any refused share.
+
+| Machine and load | 0.5.0 | New | Aim |
+|---|---|---|---|
+| EPYC with touched memory: `platform` for 60 s | 1,338, 15.6%; 514; 1,190, 1.5% | **296; 376; 352** | 406; the scenario's own 220 is missed |
+| Its replicas' cores; steal | 17.5, 18.5, 19.7; 4.3, 0, 0.1 | 15.7, 17.2, 16.8; 0.1, 0, 0 | |
+| `platform-kill-one` | 1,461, 2.5%; 1,560, 17.8%; 1,422, 2.6% | 1,467, 6.1%; 1,335, 6.4%; 1,529, 4.9% | 406: **missed, with no gain** |
+| Its slowest answer | 2,455; 2,263; 2,323 | 2,123; 1,953; 2,621 | 500 |
+| `platform-retries`, first attempts | Not run | 1,120, 0.4%; 468; 326 | 5% above `platform`: **missed in two of three** |
+| Numbered seats, 400,000/s for 15 s | 215.7; 213.9; 214.5 | 217.0; 217.1; 214.9 | 215: **missed in two of three** |
+| Their replicas' cores | 5.2; 4.8; 5.0 | 5.8; 6.1; 5.0 | 5 |
+| Xeon: `platform-kill-one` | 1,038; 398; 1,780, 46% | 560; 402; 793 | 406: **missed in two of three** |
+| Its steal | 0, 0, 10.3 | 2.1, 0.2, 0.5 | |
+| Xeon: numbered seats | 228.6; 308.0; 230.1 | 212.9; 218.8; 224.4 | 215 |
+| Their replicas' cores; steal | 5.8, 6.1, 6.3; 3.8, 12.8, 5.5 | 5.4, 5.8, 5.5; 0.1, 2.1, 1.3 | 5 |
+
+The steal makes the last two rows useless as a comparison, so a cost of up to 1 core on numbered seats is not ruled out. On the EPYC, `platform` itself varies by a quarter between runs, so those runs cannot resolve 5% for the retries. In the kill scenario, the seconds before the restart have a p99 of about 340 ms on the Xeon, where [the limit is 327](slow-executors.md#the-latency-without-virginia).
+The restarted process then compiles and catches up on the survivors' cores. Their executors have too little headroom for that, and on the EPYC the slowest commands wait 700 to 900 ms in admission while five or six vCPUs are idle. Why admission stays that low is not traced.

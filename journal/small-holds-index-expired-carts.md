@@ -18,3 +18,5 @@ On processes, the first holds are now refused at the limit. With 2,500 owners th
 **Cost.** A hold with several limit groups scans its owner's carts once more, and one with five or more keeps its index until it is dropped.
 
 **Test.** `CatalogSizeTest.smallHoldDoesNotIndexExpiredCartsOfManyEvents`. The random shapes had wide holds that stayed open, and expiring ones of owners with one cart.
+
+**Replaced.** That index took 15% of the time of carts with many events. Such a cart now [keeps the index's memory reserved](wide-carts.md#changes) until it is dropped, and the test also has owners with one cart.
