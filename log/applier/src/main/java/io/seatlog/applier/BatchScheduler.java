@@ -1,5 +1,6 @@
 package io.seatlog.applier;
 
+import io.seatlog.command.Probe;
 import io.seatlog.applier.BatchTask.Step;
 import java.util.Arrays;
 import java.util.List;
@@ -60,12 +61,19 @@ final class BatchScheduler {
                 }
             }
             if (needsHelper) {
+                long t = System.nanoTime();
                 helpers.execute(this::runHelperSteps);
+                Probe.add(Probe.WAKE, t);
             }
             if (task != null) {
                 task.runStep();
             } else if (wakeup != null) {
+                long t = System.nanoTime();
+                while (Probe.has('c') && !wakeup.isDone() && System.nanoTime() - t < 2_000_000) {
+                    Thread.onSpinWait();
+                }
                 wakeup.join();
+                Probe.add(Probe.JOIN, t);
             }
         }
     }

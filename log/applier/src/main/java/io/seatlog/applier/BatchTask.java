@@ -1,5 +1,6 @@
 package io.seatlog.applier;
 
+import io.seatlog.command.Probe;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.FutureRequestId;
@@ -113,6 +114,18 @@ final class BatchTask {
 
     /** Runs {@link #nextStep}. */
     void runStep() {
+        long t = System.nanoTime();
+        Step step = nextStep;
+        runProbedStep();
+        if (step == Step.REPORT) {
+            Probe.add(Probe.REPORT, t);
+            Probe.SUMS[Probe.CMDS] += entryCount;
+        } else if (step != Step.EXECUTE && Thread.currentThread().getName().equals("seatlog-executor")) {
+            Probe.add(Probe.OWN, t);
+        }
+    }
+
+    private void runProbedStep() {
         Input current = Objects.requireNonNull(input);
         switch (nextStep) {
             case DECODE -> decoded.decodeBatch(current.batch);

@@ -1,5 +1,6 @@
 package io.seatlog.replica;
 
+import io.seatlog.command.Probe;
 import io.seatlog.applier.Helpers;
 import java.time.Duration;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -28,7 +29,20 @@ public final class HelperThreads {
                 Helpers.MAX_COUNT,
                 IDLE_TIMEOUT.toNanos(),
                 TimeUnit.NANOSECONDS,
-                new LinkedBlockingQueue<>(),
+                new LinkedBlockingQueue<>() {
+                    private final java.util.concurrent.atomic.AtomicBoolean isSpinning = new java.util.concurrent.atomic.AtomicBoolean();
+
+                    @Override
+                    public Runnable poll(long timeout, TimeUnit unit) throws InterruptedException {
+                        if (Probe.has('H') && isSpinning.compareAndSet(false, true)) {
+                            for (long t = System.nanoTime(); isEmpty() && System.nanoTime() - t < 2_000_000; ) {
+                                Thread.onSpinWait();
+                            }
+                            isSpinning.set(false);
+                        }
+                        return super.poll(timeout, unit);
+                    }
+                },
                 Thread.ofPlatform().daemon().name("seatlog-helper").factory());
         pool.allowCoreThreadTimeOut(true);
         return new Helpers(pool, HANDOFF_COMMANDS);

@@ -1,5 +1,6 @@
 package io.seatlog.replica.pipeline;
 
+import io.seatlog.command.Probe;
 import io.seatlog.core.execution.Executor;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.MessageSizes;
@@ -92,6 +93,8 @@ final class ExecutorStage implements Stage<QueuedInputs> {
     @Override
     public long step(List<QueuedInputs> items) {
         long startedAt = environment.readMonotonicMicros();
+        long t = System.nanoTime();
+        Probe.SUMS[Probe.STEPS]++;
         captureStartedAt = executor.isCapturing() ? captureStartedAt : startedAt;
         for (QueuedInputs item : items) {
             item.inputs().forEach(executor::addInput);
@@ -100,7 +103,7 @@ final class ExecutorStage implements Stage<QueuedInputs> {
                 logRestore(environment.readMonotonicMicros() - startedAt);
             }
         }
-        executor.setBusy(utilization.isBusy());
+        executor.setBusy(!Probe.has('i') && (Probe.has('b') || utilization.isBusy()));
         busySince = utilization.isBusy() ? busySince : startedAt;
         if (startedAt - busySince >= MIN_PEAK_MICROS) {
             executor.postponeImages();
@@ -108,8 +111,13 @@ final class ExecutorStage implements Stage<QueuedInputs> {
         executor.executeReadyInstances();
         utilization.endWork(environment.readMonotonicMicros());
         if (executor.canContinueCapture()) {
-            continueCapture(startedAt);
-        }
+            long[] saved = Probe.SUMS.clone();
+ long c = System.nanoTime();
+           continueCapture(startedAt);
+ Probe.add(Probe.CAPTURE, c);
+ System.arraycopy(saved, Probe.LANE0, Probe.SUMS, Probe.LANE0, 4);
+ Probe.SUMS[Probe.WINDOWS] = saved[Probe.WINDOWS];       }
+        Probe.add(Probe.WALL, t);
         return executor.canContinueCapture() ? CAPTURE_PAUSE_MICROS : NO_TIMEOUT;
     }
 

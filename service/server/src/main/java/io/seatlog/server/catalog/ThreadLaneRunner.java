@@ -1,5 +1,6 @@
 package io.seatlog.server.catalog;
 
+import io.seatlog.command.Probe;
 import io.seatlog.catalog.state.LaneRunner;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedTransferQueue;
@@ -51,16 +52,25 @@ public final class ThreadLaneRunner implements LaneRunner {
     @Override
     public void runLanes(int laneCount, IntConsumer lane) {
         if (laneCount == 1) {
+            long t0 = System.nanoTime();
             lane.accept(0);
+            Probe.add(Probe.LANE0, t0);
             return;
         }
         int helperCount = Math.clamp((long) Math.ceil(workRatio - CALLER_SHARE), 1, laneCount - 1);
+        helperCount = Probe.has('0') ? 0 : Probe.has('1') ? 1 : Probe.has('2') ? 2 : Probe.has('3') ? 3 : helperCount;
+        long t = System.nanoTime();
+        Probe.SUMS[Probe.WINDOWS]++;
         var window = new RunningWindow(laneCount, Math.min(helperCount, MAX_HELPER_COUNT), lane);
         currentWindow = window;
         startHelper(window);
+        t = Probe.add(Probe.WAKE, t);
         long firstNanos = window.runLane(0);
+        t = Probe.add(Probe.LANE0, t);
         window.runUnclaimedLanes();
+        t = Probe.add(Probe.TAKEN, t);
         window.awaitLanes();
+        Probe.add(Probe.AWAIT, t);
         currentWindow = null;
         window.throwFailure();
         double ratio = (double) (window.totalNanos.get() - firstNanos) / Math.max(1, firstNanos);
@@ -101,7 +111,7 @@ public final class ThreadLaneRunner implements LaneRunner {
             startHelper(window);
             window.runUnclaimedLanes();
             idleSinceNanos = System.nanoTime();
-        } while (System.nanoTime() - idleSinceNanos < MAX_SPIN_NANOS);
+        } while (System.nanoTime() - idleSinceNanos < (Probe.has('L') ? 2_000_000 : MAX_SPIN_NANOS));
         activeHelperCount.decrementAndGet();
     }
 
@@ -153,7 +163,7 @@ public final class ThreadLaneRunner implements LaneRunner {
         void awaitLanes() {
             long startNanos = System.nanoTime();
             while (unfinishedCount.get() > 0) {
-                if (System.nanoTime() - startNanos < MAX_SPIN_NANOS) {
+                if (System.nanoTime() - startNanos < (Probe.has('c') ? 2_000_000 : MAX_SPIN_NANOS)) {
                     Thread.onSpinWait();
                 } else {
                     LockSupport.park(this);
