@@ -33,7 +33,8 @@ public final class BackwardScan {
         SegmentMap segments = feed.getSegmentMap();
         while (recentBlocks.isEmpty() && throughMicros > 0) {
             if (candidates == null || !candidates.searchedRange().contains(throughMicros)) {
-                candidates = segments.findCandidates(throughMicros, terms, oldIndexTerms);
+                candidates =
+                        segments.findCandidates(throughMicros, SegmentMap.Direction.BACKWARD, terms, oldIndexTerms);
             }
             if (candidates == null) {
                 readUnwrittenBlocks(segments);

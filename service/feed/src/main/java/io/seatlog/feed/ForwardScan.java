@@ -47,8 +47,10 @@ public final class ForwardScan {
 
     private long skipToCandidate(long cursorMicros) throws MissingChangesException {
         if (candidates == null || !candidates.searchedRange().contains(cursorMicros + 1)) {
-            candidates =
-                    feed.isOpen() ? feed.getSegmentMap().findCandidates(cursorMicros + 1, terms, oldIndexTerms) : null;
+            candidates = feed.isOpen()
+                    ? feed.getSegmentMap()
+                            .findCandidates(cursorMicros + 1, SegmentMap.Direction.FORWARD, terms, oldIndexTerms)
+                    : null;
         }
         if (candidates == null) {
             return cursorMicros;

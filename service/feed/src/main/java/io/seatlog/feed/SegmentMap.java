@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentMap {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentMap.class);
+
+    /** For one hand-off to a thread of {@link ReadTimeout}, which costs more than the search of a segment. */
+    private static final long MAX_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    public enum Direction {
+        FORWARD,
+        BACKWARD
+    }
 
     /** @param ranges within {@code searchedRange}, they include every change that was searched for */
     public record Candidates(Range<Long> searchedRange, RangeSet<Long> ranges) {}
@@ -159,28 +168,62 @@ public final class SegmentMap {
     }
 
     /**
-     * Searches the segment that has {@code rankMicros} for {@code terms}. Returns null if there is none.
+     * Searches the segment that has {@code rankMicros} for {@code terms}, and adjacent ones while none has a candidate.
+     * Returns null if no segment has the rank.
      *
      * @param oldIndexTerms unless empty, they replace {@code terms} in an index of release 0.5.0
      */
-    public @Nullable Candidates findCandidates(long rankMicros, long[] terms, long[] oldIndexTerms) {
-        Map.Entry<Range<Long>, Segment> entry = findSegment(rankMicros);
-        if (entry == null) {
+    public @Nullable Candidates findCandidates(
+            long rankMicros, Direction direction, long[] terms, long[] oldIndexTerms) {
+        return findCandidates(rankMicros, direction, terms, oldIndexTerms, MAX_SEARCH_NANOS);
+    }
+
+    @Nullable
+    Candidates findCandidates(
+            long rankMicros, Direction direction, long[] terms, long[] oldIndexTerms, long maxSearchNanos) {
+        Map.Entry<Range<Long>, Segment> first = findSegment(rankMicros);
+        if (first == null) {
             return null;
         }
-        Range<Long> range = entry.getKey();
         try {
-            Segment segment = entry.getValue();
-            boolean isOldIndex = oldIndexTerms.length > 0 && runRead(segment::hasOldIndex);
-            return new Candidates(
-                    range,
-                    runRead(() -> segment.findCandidateRanges(isOldIndex ? oldIndexTerms : terms))
-                            .subRangeSet(range));
-        } catch (IOException exception) {
-            if (entry.getValue().recordIndexFailure()) {
-                LOGGER.warn("Reading {} without its index: {}", entry.getValue().file, exception.toString());
+            return runRead(() -> searchSegments(first, direction, terms, oldIndexTerms, maxSearchNanos));
+        } catch (IOException _) {
+            return new Candidates(first.getKey(), ImmutableRangeSet.of(first.getKey()));
+        }
+    }
+
+    private Candidates searchSegments(
+            Map.Entry<Range<Long>, Segment> first,
+            Direction direction,
+            long[] terms,
+            long[] oldIndexTerms,
+            long maxSearchNanos) {
+        long startNanos = System.nanoTime();
+        Range<Long> searchedRange = first.getKey();
+        RangeSet<Long> ranges = searchSegment(first.getValue(), first.getKey(), terms, oldIndexTerms);
+        while (ranges.isEmpty() && System.nanoTime() - startNanos < maxSearchNanos) {
+            Map.Entry<Range<Long>, Segment> next = findSegment(
+                    direction == Direction.FORWARD ? searchedRange.upperEndpoint() + 1 : searchedRange.lowerEndpoint());
+            if (next == null) {
+                break;
             }
-            return new Candidates(range, ImmutableRangeSet.of(range));
+            searchedRange = searchedRange.span(next.getKey());
+            ranges = searchSegment(next.getValue(), next.getKey(), terms, oldIndexTerms);
+        }
+        return new Candidates(searchedRange, ranges);
+    }
+
+    private static RangeSet<Long> searchSegment(
+            Segment segment, Range<Long> range, long[] terms, long[] oldIndexTerms) {
+        try {
+            boolean isOldIndex = oldIndexTerms.length > 0 && segment.hasOldIndex();
+            return segment.findCandidateRanges(isOldIndex ? oldIndexTerms : terms)
+                    .subRangeSet(range);
+        } catch (IOException exception) {
+            if (segment.recordIndexFailure()) {
+                LOGGER.warn("Reading {} without its index: {}", segment.file, exception.toString());
+            }
+            return ImmutableRangeSet.of(range);
         }
     }
 

@@ -252,6 +252,31 @@ class ChangeFeedTest {
     }
 
     @Test
+    void oneSearchPassesTheSegmentsWithoutACandidate() throws Exception {
+        try (TestFeed replica = openFeed("a")) {
+            replica.writeSeconds(1, 200);
+            replica.writeSeconds(201, 350);
+            SegmentMap segments = replica.feed.getSegmentMap();
+            long lastMicros = segments.getCoverage().span().upperEndpoint();
+            long[] noTerms = {};
+
+            SegmentMap.Candidates backward = segments.findCandidates(
+                    lastMicros, SegmentMap.Direction.BACKWARD, new long[] {100}, noTerms, Long.MAX_VALUE);
+            SegmentMap.Candidates forward = segments.findCandidates(
+                    1, SegmentMap.Direction.FORWARD, new long[] {35_099}, noTerms, Long.MAX_VALUE);
+            SegmentMap.Candidates limited =
+                    segments.findCandidates(1, SegmentMap.Direction.FORWARD, new long[] {35_099}, noTerms, 0);
+
+            assertThat(backward.searchedRange())
+                    .isEqualTo(forward.searchedRange())
+                    .isEqualTo(segments.getCoverage().span());
+            assertThat(backward.ranges().contains(SECOND)).isTrue();
+            assertThat(forward.ranges().contains(350 * SECOND)).isTrue();
+            assertThat(limited.searchedRange().upperEndpoint()).isLessThan(lastMicros);
+        }
+    }
+
+    @Test
     void failedDiskHoldsTheLogAndThenRefusesCommandsUntilItWorks() throws Exception {
         try (TestFeed replica = openFailingFeed("a");
                 TestFeed peer = openFeed("b")) {
