@@ -10,6 +10,9 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of {@code bin/seatlog}. */
@@ -121,8 +124,19 @@ public final class SeatlogCommand {
                 .registerConverter(Path.class, new PathConverter())
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(SeatlogCommand::executeParsedCommand)
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter);
+    }
+
+    /** Mistaken for {@code --if-version}, {@code --version} would end a command with exit code 0 and no effect. */
+    private static int executeParsedCommand(ParseResult parseResult) {
+        List<CommandLine> commands = parseResult.asCommandLineList();
+        CommandLine last = commands.getLast();
+        if (last.isVersionHelpRequested() && parseResult.originalArgs().size() > commands.size()) {
+            throw new ParameterException(last, "'--version' prints the release, and allows no other argument");
+        }
+        return new RunLast().execute(parseResult);
     }
 
     /** Building the models of all subcommands by reflection would delay every client command. */

@@ -16,6 +16,7 @@ class ArgumentsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
                     hodl                                         | 2 | 'hodl'
                     hold 1 --config DIR                          | 2 | --owner
+                    hold 1 --owner 1 --version 2 --config DIR    | 2 | '--version'
                     hold one --owner 1 --config DIR              | 2 | 'one'
                     hold 1 --owner 1 --ttl 600 --config DIR      | 2 | '--ttl': '600' is not a number with a unit
                     hold 1 --owner 1 --ttl 2d --config DIR       | 2 | '--ttl': '2d' is out of range, expected 1ms to 24h
