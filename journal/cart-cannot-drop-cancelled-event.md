@@ -32,6 +32,8 @@ The benchmark's model cannot ask for the version, and moves to the second at the
 
 **Another tester (a model) found two in that repair,** both on a node that had missed the finalization. A paused reader forwarded 20 of 20 exchanges of a `sell` token without the restriction,
 and an empty voter called the retry of an executed exchange invalid. While it knows only version 1, a node that [may be outdated](final-answer-beside-open-attempt.md) now refuses both.
-A reader learns the version by polling, so it can apply the old rule for 500 ms after the finalization, or after it has caught up. Closing that needs a field in which it forwards the caller's scopes.
+A reader learns the epoch by polling, so it still applied the old rule, and the old capacity, for 500 ms after the change, or after it had caught up.
+My first guess was that it must forward the caller's scopes. A lease is enough, and also covers the capacity: a reader counts as current for 2 s from a query that a current voter has answered.
+`upgrade finalize` and `capacity` wait that long before they exit with 0. `ReaderClockTest.currentStateProvesNoEpochWithoutARecentConfirmation` shows it.
 
 **Tests.** `PartialExchangeTest`, `ExchangeScopeTest`, `ExchangeRetriesTest`, `CatalogCommandsTest`, and the tutorial.

@@ -31,7 +31,8 @@ public enum Metric {
     CLUSTER_TIME_OFFSET_MICROS(
             "How far cluster time is ahead of a majority of the replicas' clocks; negative if behind"),
     EPOCH("The number of this replica's epoch, which rises with each change of members, capacity or cluster version"),
-    EPOCH_ENDING("1 while this replica knows that its epoch ends, and has not started the next"),
+    EPOCH_ENDING(
+            "1 while this replica knows that its epoch ends, and has not started the next; on a read replica, while no voter confirms its epoch"),
     CLUSTER_VERSION("The cluster version of this replica's epoch"),
     CONFIRMED_RESULTS_MICROS("Timestamp through which a quorum is known to have this replica's results"),
     DIVERGED("1 if this replica has stopped because its results differ from those of a quorum"),

@@ -37,8 +37,8 @@ final class CapacityCommand implements Callable<Integer> {
         ClusterConfig current = view.config().withCapacity(view.epoch().getCapacityMap());
         ClusterConfig next = current.withCapacity(capacity);
         int exitCode = next.settings().equals(current.settings())
-                ? capacity.isEmpty() ? ExitCode.OK : epochs.confirmEpoch(view)
-                : epochs.startEpoch(view, view.planCapacity(capacity));
+                ? capacity.isEmpty() ? ExitCode.OK : EpochOptions.waitForReaders(epochs.confirmEpoch(view))
+                : EpochOptions.waitForReaders(epochs.startEpoch(view, view.planCapacity(capacity)));
         if (exitCode == ExitCode.OK) {
             var text = new StringJoiner(System.lineSeparator());
             ObjectNode json = OutputOptions.createJsonObject();

@@ -6,6 +6,7 @@ import io.seatlog.api.members.Member;
 import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.EpochAdmin;
 import io.seatlog.cluster.EpochView;
+import io.seatlog.command.LogStatus;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
 import java.io.IOException;
@@ -119,6 +120,14 @@ final class EpochOptions {
             return ExitCode.OUTCOME_UNKNOWN;
         }
         return ExitCode.OK;
+    }
+
+    /** Returns {@code exitCode}; a success only once no read replica applies an earlier epoch's version or capacity. */
+    static int waitForReaders(int exitCode) throws InterruptedException {
+        if (exitCode == ExitCode.OK) {
+            Thread.sleep(LogStatus.EPOCH_LEASE);
+        }
+        return exitCode;
     }
 
     /** Changes the epoch, updates the configuration file if the members change, and returns the exit code. */

@@ -85,14 +85,15 @@ final class UpgradeCommand {
                 int version = view.epoch().getClusterVersion();
                 Optional<Integer> commonVersion = view.findCommonVersion();
                 if (commonVersion.orElse(version) > version) {
-                    return epochs.changeEpoch(view, view.planVersion(commonVersion.orElseThrow()));
+                    return EpochOptions.waitForReaders(
+                            epochs.changeEpoch(view, view.planVersion(commonVersion.orElseThrow())));
                 }
                 boolean isUpToDate = commonVersion.isPresent()
                         && view.getReplicas().keySet().stream()
                                 .allMatch(id -> view.getAnswer(id).status().getMaxClusterVersion() == version);
                 if (isUpToDate) {
                     epochs.getWriter().println(describeNextStep(view));
-                    return epochs.confirmEpoch(view);
+                    return EpochOptions.waitForReaders(epochs.confirmEpoch(view));
                 }
                 epochs.printError("nothing has changed. " + describeNextStep(view) + " See 'seatlog upgrade status'.");
                 return ExitCode.REFUSED;

@@ -142,6 +142,7 @@ public final class ReadReplica implements AutoCloseable {
                     .toString();
             var poller = new VoterPoller(
                     voters,
+                    clock,
                     verifier,
                     credentials,
                     () -> describeReader(options.name(), address, clock),

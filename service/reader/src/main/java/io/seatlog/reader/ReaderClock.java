@@ -10,6 +10,7 @@ import io.seatlog.server.catalog.StateClock;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ final class ReaderClock implements StateClock {
     private volatile long stateMicros;
 
     private volatile boolean isDisputed;
+    private final AtomicLong epochConfirmedMillis = new AtomicLong();
     private volatile @Nullable String problem;
     private volatile String sourceName = "";
 
@@ -104,6 +106,19 @@ final class ReaderClock implements StateClock {
     /** Suspends the reads while a voter has other changes. */
     void setDisputed(boolean newIsDisputed) {
         isDisputed = newIsDisputed;
+    }
+
+    /** Records that no epoch after the known one had started at {@code queryMillis}, a value of {@link #readCurrentMillis}. Any thread may call it. */
+    void confirmEpoch(long queryMillis) {
+        // A slow answer must not shorten the lease, and a clock that has stepped back must not keep it expired.
+        long nowMillis = readCurrentMillis();
+        epochConfirmedMillis.updateAndGet(
+                previous -> previous > nowMillis ? queryMillis : Math.max(previous, queryMillis));
+    }
+
+    /** The feed does not show the end of an epoch, so a current state proves nothing. */
+    private boolean isEpochLeaseExpired() {
+        return Math.abs(readCurrentMillis() - epochConfirmedMillis.get()) >= LogStatus.EPOCH_LEASE.toMillis();
     }
 
     long getStateMicros() {
@@ -178,7 +193,13 @@ final class ReaderClock implements StateClock {
                         ? LogStatus.State.DISPUTED
                         : lagMillis > defaultMaxStalenessMillis ? LogStatus.State.CATCHING_UP : LogStatus.State.SERVING,
                 List.of(),
-                Map.of(Metric.EXECUTED_WATERMARK_MICROS, micros, Metric.EXECUTION_LAG_MICROS, lagMillis * 1000),
+                Map.of(
+                        Metric.EXECUTED_WATERMARK_MICROS,
+                        micros,
+                        Metric.EXECUTION_LAG_MICROS,
+                        lagMillis * 1000,
+                        Metric.EPOCH_ENDING,
+                        isEpochLeaseExpired() ? 1L : 0L),
                 notices);
     }
 }

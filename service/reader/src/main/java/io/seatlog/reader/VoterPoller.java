@@ -62,6 +62,7 @@ final class VoterPoller implements AutoCloseable {
     }
 
     private final VoterDirectory directory;
+    private final ReaderClock clock;
     private final ChangeVerifier verifier;
     private final CredentialSource credentials;
     private final Supplier<ReaderStatus> getStatus;
@@ -72,11 +73,13 @@ final class VoterPoller implements AutoCloseable {
 
     VoterPoller(
             VoterDirectory directory,
+            ReaderClock clock,
             ChangeVerifier verifier,
             CredentialSource credentials,
             Supplier<ReaderStatus> getStatus,
             Runnable onAccessDenied) {
         this.directory = directory;
+        this.clock = clock;
         this.verifier = verifier;
         this.credentials = credentials;
         this.getStatus = getStatus;
@@ -214,6 +217,7 @@ final class VoterPoller implements AutoCloseable {
 
     private void fetchEpoch(ReplicaConfig voter, Connection connection) throws StatusException {
         long startNanos = System.nanoTime();
+        long queryMillis = clock.readCurrentMillis();
         EpochStatus status = MembersGrpc.newBlockingV2Stub(connection.channel())
                 .withDeadlineAfter(CALL_TIMEOUT)
                 .getEpoch(GetEpochRequest.getDefaultInstance());
@@ -226,6 +230,9 @@ final class VoterPoller implements AutoCloseable {
         // Old images of an earlier epoch's members would feed a retired state.
         boolean isOutdated =
                 status.hasEpoch() && epochNumber < directory.getVoters().epochNumber();
+        if (isServing && !status.getMayBeOutdated()) {
+            clock.confirmEpoch(queryMillis);
+        }
         recordAnswer(
                 voter,
                 isServing && !isOutdated ? connection : null,

@@ -55,6 +55,26 @@ class ReaderClockTest {
     }
 
     @Test
+    void currentStateProvesNoEpochWithoutARecentConfirmation() {
+        clock.resetClusterTime(100_000_000);
+        publishState(100_000_000);
+        long queryMillis = clock.readCurrentMillis();
+        clock.confirmEpoch(queryMillis);
+        assertThat(clock.hasLatestEpoch()).isTrue();
+
+        // After a pause, the feed catches up first, and the answer to a query from before the pause arrives.
+        nanos += 5_000_000_000L;
+        publishState(105_000_000);
+        clock.confirmEpoch(queryMillis);
+        assertThat(clock.getStatus().state()).isEqualTo(LogStatus.State.SERVING);
+        assertThat(clock.hasLatestEpoch()).isFalse();
+
+        clock.confirmEpoch(clock.readCurrentMillis());
+        clock.confirmEpoch(queryMillis);
+        assertThat(clock.hasLatestEpoch()).isTrue();
+    }
+
+    @Test
     void fastWallClockMovesNoRequestId() {
         clock.resetClusterTime(100_000_000);
         wallMillis = 120_000;

@@ -69,14 +69,16 @@ public final class MembersService extends MembersGrpc.MembersImplBase {
     }
 
     private EpochStatus createStatus() {
-        Epoch epoch = replica.getLatestEpoch();
+        // In this order, a status that rules out a later epoch also holds for the reported one.
         LogStatus logStatus = replica.getStatus();
+        Epoch epoch = replica.getLatestEpoch();
         // The executor passes the start only after the epoch's first log record is synced.
         boolean hasState = logStatus.metrics().getOrDefault(Metric.EPOCH, 0L) == epoch.number()
                 && logStatus.metrics().getOrDefault(Metric.EXECUTED_WATERMARK_MICROS, 0L) > epoch.startMicros();
         EpochStatus.Builder status = constantStatus.toBuilder()
                 .setState(logStatus.state().name())
                 .setHasState(hasState)
+                .setMayBeOutdated(!logStatus.hasLatestEpoch())
                 .setHistoryMicros(support.getHistoryMicros());
         if (status.getSelf().getId() < epoch.nextMemberId()) {
             status.setEpoch(encodeEpoch(epoch));
