@@ -15,4 +15,4 @@ The tester also listed ten pairs of statements that contradicted each other. Eac
 
 **Why the tests missed them.** They only parsed the command lines, and `--config` is optional to the parser, since a variable can replace it.
 `DocumentedCommandsTest` now requires it in the runbooks, runs the commands for tokens and renewal, and compares the files that they write with the table.
-The steps that need systemd are still not run by any test.
+`ProxyConfigurationTest` takes a named token through a rotation and a replacement, behind both proxies. The steps that need systemd are not run by any test.

@@ -4,6 +4,7 @@ import static io.seatlog.cli.Programs.requirePrograms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
 import io.seatlog.api.SeatState;
 import io.seatlog.api.Status;
@@ -15,11 +16,14 @@ import io.seatlog.client.SeatClient;
 import io.seatlog.client.SeatResult;
 import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.PortLayout;
+import io.seatlog.config.ConfigFile;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.server.SeatServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +38,11 @@ import org.junit.jupiter.api.io.TempDir;
 class ProxyConfigurationTest {
     private static final String AUTHORIZATION = "--oauth2-bearer $(cat security/client-token)";
 
+    private static final String RETRY_OPTIONS = "--retry 30 --retry-all-errors --retry-delay 1";
+
     private final Closer closer = Closer.create();
     private final Map<Integer, Integer> delayedPorts = new HashMap<>();
+    private final List<Process> proxyProcesses = new ArrayList<>();
     private TestDeployment deployment;
 
     @Test
@@ -91,6 +98,74 @@ class ProxyConfigurationTest {
         }
     }
 
+    /** Follows docs/deployment.md and docs/membership.md. All machines share one security directory. */
+    @Test
+    @Timeout(400)
+    void namedTokenWorksThroughARotationAndAReplacement(@TempDir Path directory) throws Exception {
+        requirePrograms("nginx", "haproxy", "curl");
+        try (closer) {
+            startReplicas(directory);
+            List<ReplicaConfig> proxies = startProxies();
+            Files.writeString(directory.resolve("checkout"), runCommand("token add checkout --scopes read,sell"));
+            waitForStatus(proxies, "checkout", 200);
+
+            runCommand("renew --output-dir " + directory.resolve("renewed"));
+            runScript(
+                    "cp security/client-token old-token; for f in ca.pem client-token; do cat renewed/$f >>security/$f; done");
+            reloadProxies(proxies);
+            waitForStatus(proxies, "renewed/client-token", 200);
+            runScript(
+                    "cp renewed/{sydney,tokyo,frankfurt,ca}-key.pem renewed/{sydney,tokyo,frankfurt}.pem security; cat renewed/client-token old-token >security/client-token");
+            // Only the new authority verifies it, so each replica has loaded its new certificate.
+            for (ReplicaConfig replica : deployment.config.replicas()) {
+                runScript(formatCurl(replica, "/health/ready", "--cacert renewed/ca.pem -f " + RETRY_OPTIONS));
+            }
+            waitForStatus(proxies, "checkout", 200);
+            runScript("cp renewed/ca.pem renewed/client-token security");
+            reloadProxies(proxies);
+            waitForStatus(proxies, "old-token", 401);
+            waitForStatus(proxies, "checkout", 200);
+
+            int port = PortLayout.assignFreePorts(List.of("osaka")).getFirst().httpPort();
+            runCommand("member add osaka=127.0.0.1 --replace sydney --base-port " + port);
+            closer.register(SeatServer.start(
+                    ConfigFile.loadConfig(deployment.configFile), "osaka", directory.resolve("osaka"))::close);
+            runCommand("status --wait 2m");
+            runCommand("member list --update-config");
+            deployment.stopReplica("sydney");
+            reloadProxies(proxies);
+            // Now every quorum needs the newcomer.
+            deployment.stopReplica("tokyo");
+            int seat = 0;
+            for (ReplicaConfig proxy : proxies) {
+                waitUntilReady(proxy);
+                checkHttp(proxy, ++seat);
+                checkGrpc(proxy, ++seat);
+            }
+            waitForStatus(proxies, "checkout", 200);
+            runCommand("token revoke checkout");
+            waitForStatus(proxies, "checkout", 401);
+        }
+    }
+
+    private String runCommand(String commandLine) {
+        CliResult result = CliResult.runCommand(ObjectArrays.concat(
+                commandLine.split(" ", -1), new Object[] {"--config", deployment.configFile}, Object.class));
+        TestDeployment.requireSuccess(result);
+        return result.output();
+    }
+
+    private void waitForStatus(List<ReplicaConfig> proxies, String tokenFile, int expectedStatus) throws Exception {
+        for (ReplicaConfig proxy : proxies) {
+            String read = formatCurl(
+                    proxy,
+                    "/v1/seats/0",
+                    "-o /dev/null -w '%{http_code}' --oauth2-bearer $(head -1 " + tokenFile + ")");
+            runScript("for _ in {1..120}; do [ $(%s) = %d ] && exit; sleep 0.5; done; cat %s.log; false"
+                    .formatted(read, expectedStatus, proxy.name()));
+        }
+    }
+
     private void startReplicas(Path directory) throws Exception {
         deployment = TestDeployment.createWithTls(directory);
         closer.register(deployment::close);
@@ -99,11 +174,16 @@ class ProxyConfigurationTest {
     }
 
     private List<ReplicaConfig> startProxies() throws Exception {
-        runScript("cat security/sydney.pem security/sydney-key.pem >proxy.pem");
         List<ReplicaConfig> proxies = PortLayout.assignFreePorts(List.of("nginx", "haproxy"));
+        reloadProxies(proxies);
+        return proxies;
+    }
+
+    private void reloadProxies(List<ReplicaConfig> proxies) throws Exception {
+        proxyProcesses.forEach(process -> process.destroyForcibly().onExit().join());
+        runScript("cat security/sydney.pem security/sydney-key.pem >proxy.pem");
         startNginx(proxies.getFirst());
         startProcess("haproxy", "-db", "-f", writeConfig("haproxy/haproxy.cfg", proxies.getLast()));
-        return proxies;
     }
 
     private String formatUpstream(int port) {
@@ -116,8 +196,10 @@ class ProxyConfigurationTest {
                 .replace("/var/cache/nginx/seatlog", deployment.directory + "/cache")
                 .replaceAll(" :?8443 ", " 127.0.0.1:" + proxy.httpPort() + " ")
                 .replaceAll(" :?8444 ", " 127.0.0.1:" + proxy.grpcPort() + " ");
-        for (int index = 0; index < deployment.config.replicas().size(); index++) {
-            ReplicaConfig replica = deployment.config.replicas().get(index);
+        List<ReplicaConfig> replicas =
+                ConfigFile.loadConfig(deployment.configFile).replicas();
+        for (int index = 0; index < replicas.size(); index++) {
+            ReplicaConfig replica = replicas.get(index);
             text = text.replace("10.0.0." + (index + 1) + ":7000", formatUpstream(replica.httpPort()))
                     .replace("10.0.0." + (index + 1) + ":7100", formatUpstream(replica.grpcPort()));
         }
@@ -146,6 +228,7 @@ class ProxyConfigurationTest {
                 .redirectOutput(
                         deployment.directory.resolve(command[0] + ".log").toFile())
                 .start();
+        proxyProcesses.add(process);
         closer.register(() -> process.destroyForcibly().onExit().join());
     }
 
@@ -158,8 +241,8 @@ class ProxyConfigurationTest {
     }
 
     private void waitUntilReady(ReplicaConfig proxy) throws Exception {
-        runScript(formatCurl(proxy, "/v1/seats/0", AUTHORIZATION + " -f --retry 30 --retry-all-errors --retry-delay 1")
-                + " || { cat " + proxy.name() + ".log; false; }");
+        runScript(formatCurl(proxy, "/v1/seats/0", AUTHORIZATION + " -f " + RETRY_OPTIONS) + " || { cat " + proxy.name()
+                + ".log; false; }");
     }
 
     private void checkHttp(ReplicaConfig proxy, int seat) throws Exception {
