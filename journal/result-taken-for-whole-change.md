@@ -22,7 +22,9 @@
 - Tracking which carts have a seat, for failed commands: a consumer can start at any cursor.
 
 **Cost.** A free seat's query continues to its last hold outside a channel, its last block or unblock, or the event's creation, and gets 410 if that is not retained.
-A seat filter also reads the event's blocks. An unsold seat is scanned twice. In segments that 0.5.0 indexed, it and a seat filter read all of the event's changes. Transfers under version 1 keep the old answers.
+A seat filter also reads the event's blocks. An unsold seat is scanned twice. In segments that 0.5.0 indexed, it and a seat filter read all of the event's changes.
+A seat that was scanned under version 1, in a cart of several events, is also searched by the event's term, back to that scan. At first, it kept naming the previous owner.
+The other items' seat terms would be cheaper, but general admission has none. Only the current epoch's start is known to follow the finalization, so scans before a later epoch pay too.
 
 **Why the checkers missed it.** `RandomHistoryTest` compared ownership with the state, but never drew a transfer after a scan of one of two events, and expected `FREE` for any seat without a cart.
 `CartPairsTest` now applies all 256 pairs of 16 actions to a held, a bought and an imported cart, and asserts that coverage.

@@ -94,9 +94,8 @@ public final class ReadReplica implements AutoCloseable {
             Path directory = Files.createDirectories(
                     options.dataDirectory().resolve(config.clusterId().toString()));
             var voters = new VoterDirectory(config, directory.resolve("members"));
-            ReaderFeed feed = options.servesFeed()
-                    ? new ReaderFeed(config, directory, clock, voters::getSeatCount, credentials)
-                    : null;
+            ReaderFeed feed =
+                    options.servesFeed() ? new ReaderFeed(config, directory, clock, voters, credentials) : null;
             if (feed != null) {
                 resources.register(feed::close);
                 voters.addListener(feed::setVoters);

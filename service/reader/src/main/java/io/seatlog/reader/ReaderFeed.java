@@ -10,7 +10,6 @@ import io.seatlog.server.feed.FeedHost;
 import io.seatlog.server.feed.FeedPeers;
 import io.seatlog.server.feed.FeedServices;
 import java.nio.file.Path;
-import java.util.function.IntSupplier;
 
 /** A reader's copy of the change feed. It has only changes that a quorum has confirmed, so a reload keeps it. Thread-safe. */
 final class ReaderFeed implements FeedHost, AutoCloseable {
@@ -18,18 +17,20 @@ final class ReaderFeed implements FeedHost, AutoCloseable {
     private final FeedPeers peers;
     private final FeedServices services;
     private final ReaderClock clock;
+    private final VoterDirectory voters;
 
     ReaderFeed(
             ClusterConfig config,
             Path directory,
             ReaderClock clock,
-            IntSupplier getSeatCount,
+            VoterDirectory voters,
             CredentialSource credentials) {
         this.clock = clock;
+        this.voters = voters;
         feed = FeedServices.createFeed(config, directory);
         peers = new FeedPeers(
                 config, feed, (host, port) -> credentials.loadCredentials().createChannelBuilder(host, port));
-        services = new FeedServices(config, feed, this, getSeatCount);
+        services = new FeedServices(config, feed, this, voters::getSeatCount);
         feed.startFeed();
     }
 
@@ -42,8 +43,8 @@ final class ReaderFeed implements FeedHost, AutoCloseable {
     }
 
     /** The feed fills its gaps from them. */
-    void setVoters(Voters voters) {
-        peers.connectPeers(voters.replicas(), voters.maxFailures());
+    void setVoters(Voters latest) {
+        peers.connectPeers(latest.replicas(), latest.maxFailures());
     }
 
     /** After a reload, {@code block} can overlap the feed, or leave a gap. One thread at a time may call this. */
@@ -73,6 +74,11 @@ final class ReaderFeed implements FeedHost, AutoCloseable {
     @Override
     public boolean hasLatestEpoch() {
         return clock.hasLatestEpoch();
+    }
+
+    @Override
+    public long getFirstVersionEndMicros() {
+        return voters.getFirstVersionEndMicros();
     }
 
     @Override

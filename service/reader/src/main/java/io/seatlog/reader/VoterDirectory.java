@@ -1,6 +1,7 @@
 package io.seatlog.reader;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.seatlog.command.Epoch.SECOND_CLUSTER_VERSION;
 
 import io.seatlog.api.members.Epoch;
 import io.seatlog.command.CheckValues;
@@ -60,6 +61,12 @@ final class VoterDirectory {
     /** Returns the seat count of the latest known epoch. */
     int getSeatCount() {
         return (int) epoch.getCapacityOrDefault(Setting.SEAT_COUNT.getKey(), config.getSeatCount());
+    }
+
+    /** See {@link io.seatlog.server.feed.FeedHost#getFirstVersionEndMicros}. */
+    long getFirstVersionEndMicros() {
+        Epoch latest = epoch;
+        return latest.getClusterVersion() < SECOND_CLUSTER_VERSION ? Long.MAX_VALUE : latest.getStartMicros();
     }
 
     /** Throws an {@link IllegalStateException} once the changes and backups may have rules or formats that this release lacks. */

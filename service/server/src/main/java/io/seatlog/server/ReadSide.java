@@ -70,6 +70,8 @@ final class ReadSide implements AutoCloseable {
 
     private volatile LongSupplier readPresentMicros = readClusterMicros;
 
+    private volatile LongSupplier getFirstVersionEndMicros = () -> Long.MAX_VALUE;
+
     /** The epoch for which the feed is connected. Only the sampler uses it. */
     private long epochNumber;
 
@@ -84,7 +86,8 @@ final class ReadSide implements AutoCloseable {
                 () -> getStatus.get(),
                 progress::getWatermarkMicros,
                 () -> readClusterMicros.getAsLong(),
-                () -> readPresentMicros.getAsLong());
+                () -> readPresentMicros.getAsLong(),
+                () -> getFirstVersionEndMicros.getAsLong());
         feedServices = new FeedServices(config, feed, feedHost, inventory.getSeats()::getSeatCount);
         readers = new ReadersService(feed, feedHost);
         feedPeers = new FeedPeers(config, feed);
@@ -166,6 +169,10 @@ final class ReadSide implements AutoCloseable {
     void startSampling(CommandLog log, Replica replica, MemberDirectory members, FrontEnd frontEnd) {
         readClusterMicros = replica::readClusterMicros;
         readPresentMicros = replica::readPresentMicros;
+        getFirstVersionEndMicros = () -> {
+            Epoch epoch = replica.getEpoch();
+            return epoch.clusterVersion() < Epoch.SECOND_CLUSTER_VERSION ? Long.MAX_VALUE : epoch.startMicros();
+        };
         getUngatedStatus = replica::getStatus;
         getStatus = log::getStatus;
         feed.startFeed();

@@ -45,6 +45,7 @@ final class EventSeatHistory {
     private Ownership.@Nullable Builder archiving;
     private boolean isVacancyKnown;
     private long extendedExpiryMs;
+    private long partialScanMillis;
 
     /** FREE or BLOCKED, once it is known which of them the seat is without a cart. */
     private @Nullable SeatState vacantState;
@@ -85,9 +86,15 @@ final class EventSeatHistory {
                     setVacantState(SeatState.FREE);
                 }
             }
-            case Scan _, ReadCart _, OpenEvent _, CloseEvent _, CancelEvent _, ReadEvent _, RetireLimitGroup _ -> {}
+            case Scan scan -> partialScanMillis = scan.events().size() > 1 ? change.getChangedAtMs() : 0;
+            case ReadCart _, OpenEvent _, CloseEvent _, CancelEvent _, ReadEvent _, RetireLimitGroup _ -> {}
         }
         return isVacancyKnown && vacantState != null && lastChange != null ? lastChange.setState(vacantState) : null;
+    }
+
+    /** Returns the time of a scan of the seat that followed its last change, if its cart had other events; otherwise 0. */
+    long getPartialScanMillis() {
+        return partialScanMillis;
     }
 
     /** An exchange can keep a blocked seat without naming its channel. */

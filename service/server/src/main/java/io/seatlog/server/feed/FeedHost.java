@@ -20,6 +20,11 @@ public interface FeedHost {
         return true;
     }
 
+    /** Returns a rank after which no command has executed under cluster version 1. */
+    default long getFirstVersionEndMicros() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns the rank through which its state reflects every command. */
     long getWatermarkMicros();
 

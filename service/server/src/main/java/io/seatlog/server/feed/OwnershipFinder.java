@@ -1,5 +1,6 @@
 package io.seatlog.server.feed;
 
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -7,6 +8,7 @@ import io.seatlog.api.ChangeFilter;
 import io.seatlog.api.GetOwnershipRequest;
 import io.seatlog.api.Ownership;
 import io.seatlog.api.SeatState;
+import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CommandCodec;
@@ -38,6 +40,7 @@ final class OwnershipFinder {
 
     private final GetOwnershipRequest request;
     private final ChangeSelection selection;
+    private long firstVersionEndMicros = Long.MAX_VALUE;
 
     OwnershipFinder(GetOwnershipRequest request, int seatCount) throws InvalidInputException {
         this.request = request;
@@ -56,6 +59,12 @@ final class OwnershipFinder {
         }
         selection = new ChangeSelection(filter.build());
         FeedQueries.checkTime("time", request.getAtMs());
+    }
+
+    /** See {@link FeedHost#getFirstVersionEndMicros}. */
+    OwnershipFinder withFirstVersionEnd(long endMicros) {
+        firstVersionEndMicros = endMicros;
+        return this;
     }
 
     /** Whether {@code feed} has every change up to the requested time. */
@@ -120,20 +129,64 @@ final class OwnershipFinder {
             throws MissingChangesException, StatusException {
         long[] terms =
                 Longs.concat(selection.listTerms(), new long[] {InventorySchema.getCreationTerm(request.getEvent())});
-        Ownership.Builder ownership = scanEventSeat(new BackwardScan(feed, terms, throughMicros), atMillis);
+        EventSeatHistory history = createHistory(atMillis);
+        Ownership.Builder ownership = scanEventSeat(new BackwardScan(feed, terms, throughMicros), history, atMillis);
         // In an old index, blocks and the archiving take a scan of the whole event. They do not affect a sold seat.
-        return ownership.getState() == SeatState.SOLD
-                ? ownership
-                : scanEventSeat(
-                        new BackwardScan(feed, terms, throughMicros).withOldIndexTerms(selection.listOldIndexTerms()),
-                        atMillis);
+        if (ownership.getState() != SeatState.SOLD) {
+            return scanEventSeat(
+                    new BackwardScan(feed, terms, throughMicros).withOldIndexTerms(selection.listOldIndexTerms()),
+                    createHistory(atMillis),
+                    atMillis);
+        }
+        long scanMicros = history.getPartialScanMillis() * 1000;
+        if (scanMicros == 0 || scanMicros > firstVersionEndMicros) {
+            return ownership;
+        }
+        long endMicros = Math.min(
+                throughMicros, LongMath.saturatedAdd(firstVersionEndMicros, 1000 + CompleteTimes.MAX_RANK_LEAD_MICROS));
+        long[] eventTerms = {InventorySchema.getEventTerm(request.getEvent())};
+        return findTransferAfterScan(new BackwardScan(feed, eventTerms, endMicros), ownership, atMillis);
+    }
+
+    private EventSeatHistory createHistory(long atMillis) {
+        return new EventSeatHistory(
+                Item.ofSeats(request.getEvent(), request.getSection(), request.getSeat(), 1), atMillis);
+    }
+
+    /** Under cluster version 1, a transfer's result omits scanned seats, so only the event's term finds it. */
+    private Ownership.Builder findTransferAfterScan(BackwardScan scan, Ownership.Builder ownership, long atMillis)
+            throws MissingChangesException {
+        long cartId = ownership.getCartId();
+        for (ChangeBlock block = scan.readPreviousBlock(); block != null; block = scan.readPreviousBlock()) {
+            for (EventChange change : decodeChanges(
+                            block, candidate -> isScanOrTransfer(candidate, cartId), OwnershipFinder::decodeEventChange)
+                    .reversed()) {
+                if (change.record().command() instanceof CatalogCommand.Scan entry
+                        && entry.event() == request.getEvent()) {
+                    return ownership;
+                }
+                if (change.record().command() instanceof CatalogCommand.Transfer transfer
+                        && transfer.events().contains(request.getEvent())
+                        && change.ownership().getChangedAtMs() <= atMillis) {
+                    return change.ownership()
+                            .setState(SeatState.SOLD)
+                            .setOwner(transfer.newOwner())
+                            .setCartId(cartId);
+                }
+            }
+        }
+        return ownership;
+    }
+
+    private static boolean isScanOrTransfer(Change change, long cartId) {
+        CatalogOperation operation = CommandCodec.findOperation(change);
+        return (operation == CatalogOperation.SCAN || operation == CatalogOperation.TRANSFER)
+                && CommandCodec.readSubjectId(change) == cartId;
     }
 
     /** The times of an event's changes never decrease. */
-    private Ownership.Builder scanEventSeat(BackwardScan scan, long atMillis)
+    private Ownership.Builder scanEventSeat(BackwardScan scan, EventSeatHistory history, long atMillis)
             throws MissingChangesException, StatusException {
-        var history = new EventSeatHistory(
-                Item.ofSeats(request.getEvent(), request.getSection(), request.getSeat(), 1), atMillis);
         for (ChangeBlock block = scan.readPreviousBlock(); block != null; block = scan.readPreviousBlock()) {
             for (EventChange change : decodeChanges(block, this::concernsEventSeat, OwnershipFinder::decodeEventChange)
                     .reversed()) {

@@ -50,7 +50,8 @@ final class OwnershipService extends SeatHistoryGrpc.SeatHistoryImplBase {
                     .withDescription("this replica may not know the current seat_count")
                     .asException();
         }
-        var finder = new OwnershipFinder(request, seatCount);
+        var finder =
+                new OwnershipFinder(request, seatCount).withFirstVersionEnd(queries.host.getFirstVersionEndMicros());
         queries.checkAvailable();
         long nowMillis = queries.host.readClusterMicros() / 1000;
         if (request.hasAtMs() && request.getAtMs() < MIN_TIME_MILLIS) {

@@ -16,7 +16,8 @@ public record ReplicaFeedHost(
         Supplier<@Nullable LogStatus> status,
         LongSupplier watermarkMicros,
         LongSupplier clusterMicros,
-        LongSupplier presentMicros)
+        LongSupplier presentMicros,
+        LongSupplier firstVersionEndMicros)
         implements FeedHost {
     @Override
     public void checkAvailable() throws StatusException {
@@ -47,6 +48,11 @@ public record ReplicaFeedHost(
     public boolean hasLatestEpoch() {
         LogStatus current = status.get();
         return current != null && current.hasLatestEpoch();
+    }
+
+    @Override
+    public long getFirstVersionEndMicros() {
+        return firstVersionEndMicros.getAsLong();
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.seatlog.api.Status;
 import io.seatlog.api.WatchRequest;
 import io.seatlog.api.WatchRequest.FailedCommands;
 import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.Section;
 import java.nio.file.Path;
@@ -89,6 +90,30 @@ class EventSeatQueryTest {
         assertThat(findOwnership(7, 0, 3, 3_000))
                 .extracting(Ownership::getState, Ownership::getOperation, Ownership::getCartId)
                 .containsExactly(SeatState.FREE, "archiveEvent", 9L);
+    }
+
+    @Test
+    void scannedSeatFollowsATransferOfTheFirstClusterVersion() throws Exception {
+        List<Long> events = List.of(7L, 8L);
+        List<Item> items = List.of(Item.ofSeats(7, 0, 5, 1), Item.ofCount(8, 0, 1));
+        long timeMicros = 2 * SECOND;
+        for (CatalogCommand command : List.of(
+                new CatalogCommand.CreateEvent(8, List.of(Section.createGeneral(5))),
+                new CatalogCommand.Hold(10, 42, 60_000, items),
+                new CatalogCommand.Purchase(10, 42, events, 1),
+                new CatalogCommand.Scan(10, 42, events, 2, 7),
+                new CatalogCommand.Transfer(10, 42, events, 3, 43),
+                new CatalogCommand.Transfer(10, 43, events, 4, 44),
+                new CatalogCommand.Scan(10, 44, events, 5, 8))) {
+            timeMicros += SECOND;
+            assertThat(replica.executeCommand(timeMicros, command)).isInstanceOf(CatalogResult.Success.class);
+        }
+
+        assertThat(findOwnership(7, 0, 5, 6_999).getOwner()).isEqualTo(42);
+        assertThat(findOwnership(7, 0, 5, 7_000).getOwner()).isEqualTo(43);
+        assertThat(findOwnership(7, 0, 5, 10_000))
+                .extracting(Ownership::getState, Ownership::getOwner, Ownership::getOperation, Ownership::getCartId)
+                .containsExactly(SeatState.SOLD, 44L, "transfer", 10L);
     }
 
     @Test

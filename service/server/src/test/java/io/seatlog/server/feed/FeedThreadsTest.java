@@ -65,7 +65,7 @@ class FeedThreadsTest {
     @Test
     void queriesThatOccupyTheirThreadsDelayNoStream(@TempDir Path directory) throws Exception {
         var status = new LogStatus(LogStatus.State.SERVING, List.of(), Map.of(), List.of());
-        var host = new ReplicaFeedHost(() -> status, () -> NOW_MICROS, () -> NOW_MICROS, () -> NOW_MICROS);
+        var host = new ReplicaFeedHost(() -> status, () -> NOW_MICROS, () -> NOW_MICROS, () -> NOW_MICROS, () -> 0);
         ClusterConfig config = ClusterConfig.create(List.of(new ReplicaConfig("sydney", "127.0.0.1", 1, 2, 3)));
         try (var replica = new FeedFixture(directory, 1 << 20);
                 var services = new FeedServices(config, replica.feed, host, () -> 10)) {

@@ -133,7 +133,7 @@ class LargeInstanceTest {
 
     private int startFrontEnd() throws IOException {
         var status = new LogStatus(LogStatus.State.SERVING, List.of(), Map.of(), List.of());
-        var host = new ReplicaFeedHost(() -> status, () -> 3 * SECOND, () -> 3 * SECOND, () -> 3 * SECOND);
+        var host = new ReplicaFeedHost(() -> status, () -> 3 * SECOND, () -> 3 * SECOND, () -> 3 * SECOND, () -> 0);
         ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
         closer.register(executor::shutdownNow);
         var route = new ChangesRoute(
