@@ -14,7 +14,6 @@ final class DecodedCommands {
     private byte[] operations = {};
     private long[] owners = {};
     private long[] requestedExpiries = {};
-    long[] requestMillis = {};
     private int[] seatStarts = {};
     private int[] seatEnds = {};
     private int[] seats = {};
@@ -50,7 +49,6 @@ final class DecodedCommands {
             operations = new byte[2 * commandCount];
             owners = new long[2 * commandCount];
             requestedExpiries = new long[2 * commandCount];
-            requestMillis = new long[2 * commandCount];
             seatStarts = new int[2 * commandCount];
             seatEnds = new int[2 * commandCount];
         }
@@ -64,7 +62,6 @@ final class DecodedCommands {
         seatStarts[position] = seatStart;
         seatEnds[position] = isValid ? seatStart + command.getKeyCount() : seatStart;
         operations[position] = (byte) payload.getOperationOrdinal();
-        requestMillis[position] = Command.decodeRequestMillis(command.getRequestIdHigh());
         owners[position] = payload.getOwner();
         // Without a TTL, this is 0.
         requestedExpiries[position] =

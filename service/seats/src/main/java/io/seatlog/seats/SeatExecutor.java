@@ -81,15 +81,6 @@ final class SeatExecutor implements BatchProcessor {
             clearExpiredHolds(start, end);
         }
         int failedSeat = (mismatches | expiredFlags) == 0 ? -1 : findMismatchedSeat(start, end, expectedOwnership);
-        for (int seatIndex = start; failedSeat < 0 && seatIndex < end; seatIndex++) {
-            int seat = seats[seatIndex];
-            if (transition == Transition.HOLD) {
-                pages.holdRequestMillis[seat] = decoded.requestMillis[position];
-            } else if (transition == Transition.RELEASE
-                    && decoded.requestMillis[position] < pages.holdRequestMillis[seat]) {
-                failedSeat = seat;
-            }
-        }
         if (transition == Transition.READ) {
             long ownership = pages.getOwnership(seats[start]);
             SeatResult.writeSeat(

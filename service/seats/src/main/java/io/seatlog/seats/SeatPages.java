@@ -20,9 +20,6 @@ final class SeatPages {
     /** The seats that {@link #setSeat} has written. */
     ChangeMarks marks;
 
-    /** The time in the request ID of each seat's last hold. No checkpoint has it. */
-    final long[] holdRequestMillis;
-
     private int slotCount;
     private byte[][] pages;
 
@@ -36,7 +33,6 @@ final class SeatPages {
     private final AtomicLong writeSequence = new AtomicLong();
 
     SeatPages(int seatCount) {
-        holdRequestMillis = new long[seatCount];
         slotCount = seatCount;
         pages = new byte[Math.ceilDiv(seatCount, SEATS_PER_PAGE)][];
         marks = new ChangeMarks(seatCount);

@@ -104,17 +104,7 @@ final class CartExecutor {
             return new Failure(CatalogStatus.NOT_AFTER_TOO_FAR);
         }
         cart.startHold(request.getCartId(), request.getOwner(), named.getTimeMs(), deadlineMs, notAfterMs);
-        EventSeats seats = notAfterMs == 0 && tables.clusterVersion >= Epoch.SECOND_CLUSTER_VERSION
-                ? named.getEventAt(0).seats
-                : null;
-        if (seats != null && seats.hasCartId(request.getCartId())) {
-            return new Failure(CatalogStatus.CART_EXISTS);
-        }
-        Failure failure = createCart(request, channel, /* isTransferred= */ false);
-        if (seats != null && failure == null) {
-            seats.addCartId(request.getCartId());
-        }
-        return failure;
+        return createCart(request, channel, /* isTransferred= */ false);
     }
 
     private @Nullable Failure createCart(CartRequest request, String channel, boolean isTransferred) {

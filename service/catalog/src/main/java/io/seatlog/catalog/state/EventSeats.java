@@ -92,37 +92,6 @@ final class EventSeats {
         totalBytes.add(byteCount);
     }
 
-    /** The IDs of the holds without {@code notAfterMs}, in a hash table with linear probing. No checkpoint has them. */
-    private long[] cartIds = new long[4];
-
-    private int cartIdCount;
-
-    private static int findPosition(long[] table, long cartId) {
-        int position = Segments.computeHome(cartId, table.length);
-        while (table[position] != 0 && table[position] != cartId) {
-            position = (position + 1) & (table.length - 1);
-        }
-        return position;
-    }
-
-    boolean hasCartId(long cartId) {
-        return cartIds[findPosition(cartIds, cartId)] != 0;
-    }
-
-    void addCartId(long cartId) {
-        if (8L * ++cartIdCount > 7L * cartIds.length) {
-            long[] oldIds = cartIds;
-            cartIds = new long[2 * oldIds.length];
-            addBytes((long) Long.BYTES * oldIds.length);
-            for (long oldId : oldIds) {
-                if (oldId != 0) {
-                    cartIds[findPosition(cartIds, oldId)] = oldId;
-                }
-            }
-        }
-        cartIds[findPosition(cartIds, cartId)] = cartId;
-    }
-
     /** Called when the event drops this object. */
     void releaseBytes() {
         addBytes(-chargedBytes);

@@ -72,7 +72,7 @@ final class SimpleCartExecutor {
         EventSeats seats = event.getSeats();
         // An owner without held carts has no time of its own, no held charges, and no index of them.
         if (store.heldByOwner.containsOwner(owner)
-                || notAfterMs < nowMs
+                || (notAfterMs != 0 && notAfterMs < nowMs)
                 || notAfterMs > nowMs + CatalogLimits.MAX_NOT_AFTER_LEAD_MS
                 || event.getCartCount() >= event.getMaxCarts()
                 || Allocator.checkPosition(seats.layout, section, request.getFirstSeat(0), count, false)
