@@ -22,4 +22,10 @@ public record ShuffledLaneRunner(RandomGenerator random) implements LaneRunner {
     public int getMinLaneSize() {
         return 1;
     }
+
+    /** Every expiry is then like a mass expiry. */
+    @Override
+    public int getExpiryBlocksPerMilli() {
+        return 0;
+    }
 }

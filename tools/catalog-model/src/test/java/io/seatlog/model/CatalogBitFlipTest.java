@@ -114,7 +114,9 @@ class CatalogBitFlipTest {
                         && !field.getType().getSimpleName().contains("Prefetch")) {
                     field.setAccessible(true);
                     collectArrays(field.get(value), field.toString(), arraysByField, visited);
-                    if (value.getClass().getSimpleName().equals("Event") && Modifier.isPrivate(field.getModifiers())) {
+                    if (value.getClass().getSimpleName().equals("Event")
+                            && Modifier.isPrivate(field.getModifiers())
+                            && field.getType().isPrimitive()) {
                         arraysByField
                                 .computeIfAbsent(field.toString(), _ -> new ArrayList<>())
                                 .add(new NumberField(value, field));

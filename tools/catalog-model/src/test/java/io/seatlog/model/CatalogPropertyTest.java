@@ -94,6 +94,17 @@ class CatalogPropertyTest {
     }
 
     @Test
+    void freeingOnlyTheNeededExpiredHoldsChangesNoResult() {
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            Catalog catalog = createCatalog();
+            catalog.setLaneRunner(new ShuffledLaneRunner(new SplittableRandom(seed)));
+            for (Step step : drawHistory(seed)) {
+                executeStep(catalog, step, seed);
+            }
+        }
+    }
+
+    @Test
     void reorderingCleanupGrowthAndRestoresChangeNoResult() {
         for (long seed = 0; seed < SEED_COUNT; seed++) {
             var random = new SplittableRandom(seed);

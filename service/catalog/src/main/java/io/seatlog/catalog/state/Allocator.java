@@ -14,10 +14,12 @@ final class Allocator {
     static final long UNALLOCATED = 0;
 
     private final CatalogTables tables;
+    private final Occupancy occupancy;
     private final TicketLimits limits;
 
-    Allocator(CatalogTables tables, TicketLimits limits) {
+    Allocator(CatalogTables tables, Occupancy occupancy, TicketLimits limits) {
         this.tables = tables;
+        this.occupancy = occupancy;
         this.limits = limits;
     }
 
@@ -75,8 +77,7 @@ final class Allocator {
             if (status != CatalogStatus.OK) {
                 return blameItem(status, request, item);
             }
-            if (event.getCartCount() >= event.getMaxCarts()
-                    && (oldCart == null || oldCart.findItem(event.getSlot()) < 0)) {
+            if (!occupancy.hasRoomForCart(event) && (oldCart == null || oldCart.findItem(event.getSlot()) < 0)) {
                 return blameItem(CatalogStatus.TOO_MANY_CARTS, request, item);
             }
             limits.addDemand(event, seatCount);
@@ -142,7 +143,7 @@ final class Allocator {
         return null;
     }
 
-    private static long takeSeats(NamedEvents named, CartRequest request, int item, String channel, boolean isSold) {
+    private long takeSeats(NamedEvents named, CartRequest request, int item, String channel, boolean isSold) {
         Event event = named.getReferencedEvent(item);
         EventSeats seats = event.getSeats();
         int section = request.getSection(item);
@@ -150,7 +151,7 @@ final class Allocator {
         int pool = seats.findPool(channel);
         int offset = pool == EventSeats.NO_POOL
                 ? -1
-                : findFreeOffset(seats, pool, section, request.getFirstSeat(item), count);
+                : reclaimFreeOffset(event, pool, section, request.getFirstSeat(item), count);
         if (offset < 0) {
             return UNALLOCATED;
         }
@@ -164,7 +165,23 @@ final class Allocator {
                 | (event.getGroupSlot() == 0 ? 0 : PackedItem.CHARGED);
     }
 
-    /** Returns -1 if the seats are not available. */
+    /** Like {@link #findFreeOffset}, and frees expired holds for as long as they can change its result. */
+    private int reclaimFreeOffset(Event event, int pool, int section, int firstSeat, int count) {
+        EventSeats seats = event.getSeats();
+        boolean isNamed = firstSeat != Item.NO_SEAT;
+        int start = seats.layout.getStart(section) + (isNamed ? firstSeat : 0);
+        int end = isNamed ? start + count : seats.layout.getStart(section + 1);
+        while (true) {
+            int offset = findFreeOffset(seats, pool, section, firstSeat, count);
+            // Only a search for the best run can improve on free seats.
+            boolean isFinal = offset >= 0 && (isNamed || seats.layout.isGeneral(section));
+            if (isFinal || !occupancy.reclaimHolds(event, section, start, offset < 0 ? end : offset + count, 1)) {
+                return offset;
+            }
+        }
+    }
+
+    /** Returns -1 if the seats are not available. Expired holds count as taken until they are freed. */
     static int findFreeOffset(EventSeats seats, int pool, int section, int firstSeat, int count) {
         int start = seats.layout.getStart(section);
         if (firstSeat != Item.NO_SEAT) {

@@ -39,7 +39,7 @@ final class CartExecutor {
         this.named = named;
         finder = new CartFinder(tables);
         preconditions = new CartPreconditions(tables, named, finder);
-        allocator = new Allocator(tables, limits);
+        allocator = new Allocator(tables, occupancy, limits);
         exchanger = new CartExchanger(tables, occupancy, limits, allocator, writer);
     }
 

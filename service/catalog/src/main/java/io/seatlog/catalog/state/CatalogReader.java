@@ -49,7 +49,7 @@ final class CatalogReader {
         }
         var counts =
                 new SectionCounts(event.getSeats(), 0, event.getSeats().layout.getSectionCount());
-        long validUntilMs = visitExpiredRuns(event, timeMs, budget, counts::subtractRun);
+        long validUntilMs = visitExpiredRuns(event, 0, event.getPartitionCount(), timeMs, budget, counts::subtractRun);
         return () -> Optional.of(new EventSummary(
                 event.getId(),
                 state,
@@ -61,10 +61,16 @@ final class CatalogReader {
                 counts.listSummaries()));
     }
 
-    /** Returns the next time at which the event changes by itself. */
-    private static long visitExpiredRuns(Event event, long timeMs, ReadBudget budget, LongConsumer visitor) {
-        long nextExpiryMs = HoldTable.visitExpiredEntries(
-                event.holds, timeMs, budget, (key, value) -> visitor.accept(HoldTable.getRun(key, value)));
+    /** Returns the next time at which the event's state or one of these {@link HoldPartitions} changes by itself. */
+    private static long visitExpiredRuns(
+            Event event, int firstPartition, int endPartition, long timeMs, ReadBudget budget, LongConsumer visitor) {
+        HoldTable.EntryVisitor entryVisitor = (key, value) -> visitor.accept(HoldTable.getRun(key, value));
+        long nextExpiryMs = Long.MAX_VALUE;
+        for (int partition = firstPartition; partition < endPartition; partition++) {
+            nextExpiryMs = Math.min(
+                    nextExpiryMs,
+                    HoldTable.visitExpiredEntries(event.getHolds(partition), timeMs, budget, entryVisitor));
+        }
         long opensAtMs = event.getPendingOpeningMs(timeMs);
         return opensAtMs > 0 ? Math.min(opensAtMs, nextExpiryMs) : nextExpiryMs;
     }
@@ -75,7 +81,10 @@ final class CatalogReader {
         int seatCount = seats.layout.isGeneral(section) ? 0 : seats.layout.getCapacity(section);
         var counts = new SectionCounts(seats, section, section + 1);
         long[] expiredSeats = SeatBitmap.createBitmap((start & 63) + seatCount);
-        long validUntilMs = visitExpiredRuns(event, Math.max(nowMs, event.getTimeMs()), budget, run -> {
+        int firstPartition = HoldPartitions.getFirstPartition(seats.layout, section, start);
+        int endPartition = HoldPartitions.getEndPartition(seats.layout.getStart(section + 1));
+        long timeMs = Math.max(nowMs, event.getTimeMs());
+        long validUntilMs = visitExpiredRuns(event, firstPartition, endPartition, timeMs, budget, run -> {
             if (counts.subtractRun(run) && seatCount > 0) {
                 SeatBitmap.changeRange(
                         expiredSeats, PackedItem.getOffset(run) - (start & -64), PackedItem.getCount(run), true);

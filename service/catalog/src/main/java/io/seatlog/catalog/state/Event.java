@@ -3,6 +3,7 @@ package io.seatlog.catalog.state;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import io.seatlog.command.CorruptedStateException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Event {
     private static final EventState[] STATES = EventState.values();
+    private static final long[][] NO_TABLES = {};
 
     // These three are constant, and so readable without the key.
     private final long id;
@@ -27,8 +29,11 @@ final class Event {
 
     private int heldCartCount;
 
-    /** Never decreases. Every hold whose deadline is not later has been reclaimed. */
+    /** Never decreases. Every hold whose deadline is not later has expired, even if it still takes its seats. */
     private long timeMs;
+
+    /** A lower bound on the deadlines in the hold tables. */
+    private long earliestDeadlineMs = HoldTable.NO_DEADLINE;
 
     private long opensAtMs;
     private long version;
@@ -40,8 +45,9 @@ final class Event {
     @Nullable
     EventSeats seats;
 
-    /** See {@link HoldTable}. Only {@link EventTable#setHolds} replaces it. */
-    long[] holds = HoldTable.EMPTY;
+    // See HoldPartitions. Most events have only the first table, whose own field saves a cache miss.
+    private long[] firstHolds = HoldTable.EMPTY;
+    private long[][] laterHolds = NO_TABLES;
 
     /** See {@link ChangeSequence}. Affects only stale reads. */
     long changeNumber;
@@ -52,11 +58,21 @@ final class Event {
     Event(long id, int slot) {
         this.id = id;
         this.slot = slot;
-        checkSum = id + slot;
+        checkSum = id + slot + earliestDeadlineMs;
     }
 
     void verifyFields() {
-        if (id + slot + groupSlot + stateOrdinal + maxCarts + cartCount + heldCartCount + timeMs + opensAtMs + version
+        if (id
+                        + slot
+                        + groupSlot
+                        + stateOrdinal
+                        + maxCarts
+                        + cartCount
+                        + heldCartCount
+                        + timeMs
+                        + opensAtMs
+                        + version
+                        + earliestDeadlineMs
                 != checkSum) {
             throw new CorruptedStateException("the event in slot " + slot);
         }
@@ -113,6 +129,44 @@ final class Event {
     void setTimeMs(long value) {
         checkSum += value - timeMs;
         timeMs = value;
+    }
+
+    /** Returns false if no deadline is up to {@code nowMs}. */
+    boolean mayHaveExpiredHolds(long nowMs) {
+        return earliestDeadlineMs <= nowMs;
+    }
+
+    long getEarliestDeadlineMs() {
+        return earliestDeadlineMs;
+    }
+
+    void setEarliestDeadlineMs(long value) {
+        checkSum += value - earliestDeadlineMs;
+        earliestDeadlineMs = value;
+    }
+
+    int getPartitionCount() {
+        return laterHolds.length + 1;
+    }
+
+    /** Requires that the event has no holds. */
+    void setPartitionCount(int count) {
+        laterHolds = count == 1 ? NO_TABLES : new long[count - 1][];
+        Arrays.fill(laterHolds, HoldTable.EMPTY);
+    }
+
+    /** See {@link HoldTable}. */
+    long[] getHolds(int partition) {
+        return partition == 0 ? firstHolds : laterHolds[partition - 1];
+    }
+
+    /** Only for {@link EventTable#setHolds}, which counts the memory. */
+    void setHolds(int partition, long[] holds) {
+        if (partition == 0) {
+            firstHolds = holds;
+        } else {
+            laterHolds[partition - 1] = holds;
+        }
     }
 
     long getVersion() {

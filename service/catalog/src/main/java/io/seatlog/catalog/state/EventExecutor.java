@@ -53,7 +53,7 @@ final class EventExecutor {
                 return createResult(event, nowMs);
             }
             case ChannelCommand change -> {
-                Failure failure = checkBlock(change, event.getSeats());
+                Failure failure = checkBlock(change, event);
                 if (failure != null) {
                     return failure;
                 }
@@ -131,8 +131,8 @@ final class EventExecutor {
         tables.reportCatalogAccess();
         tables.reservations.addReservedSeats(-Reservations.computeReservation(event));
         event.setState(EventState.ARCHIVED, 0);
-        tables.events.setLayout(event, null);
         occupancy.dropHolds(event);
+        tables.events.setLayout(event, null);
         if (event.getGroupSlot() != 0) {
             tables.groups.addUnarchivedEvents(event.getGroupSlot(), -1);
             onGroupRetired.run();
@@ -156,7 +156,8 @@ final class EventExecutor {
         return new RetirementResult(timestampMs);
     }
 
-    private @Nullable Failure checkBlock(ChannelCommand command, EventSeats seats) {
+    private @Nullable Failure checkBlock(ChannelCommand command, Event event) {
+        EventSeats seats = event.getSeats();
         boolean isBlock = command instanceof Block;
         int pool = seats.findPool(command.channel());
         if (isBlock
@@ -172,12 +173,23 @@ final class EventExecutor {
             if (status != CatalogStatus.OK) {
                 return Failures.blameItem(status, item, index);
             }
+            // An unblock does not ask whether seats are taken.
+            if (isBlock || !item.hasSeats()) {
+                reclaimItem(event, item);
+            }
             if (!canMoveSeats(seats, isBlock ? 0 : pool, item, generalCounts)) {
                 return Failures.blameItem(
                         isBlock ? CatalogStatus.SEAT_UNAVAILABLE : CatalogStatus.NOT_BLOCKED, item, index);
             }
         }
         return null;
+    }
+
+    private void reclaimItem(Event event, Item item) {
+        EventLayout layout = event.getSeats().layout;
+        int start = layout.getStart(item.section()) + (item.hasSeats() ? item.firstSeat() : 0);
+        int count = item.hasSeats() ? item.count() : layout.getCapacity(item.section());
+        occupancy.reclaimHolds(event, item.section(), start, start + count, Integer.MAX_VALUE);
     }
 
     /** @param generalCounts the quantity that earlier items move, per section */

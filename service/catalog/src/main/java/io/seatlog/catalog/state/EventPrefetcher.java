@@ -43,10 +43,13 @@ final class EventPrefetcher {
     long loadEvents() {
         long sum = loadHeaders(eventSlots, count);
         for (int index = 0; index < count; index++) {
-            sum += HoldTable.loadEntry(table.peekEvent(eventSlots[index]).holds, cartHashes[index]);
+            positions[index] = estimateOffset(eventSlots[index], sections[index], positions[index]);
         }
         for (int index = 0; index < count; index++) {
-            sum += loadSeats(eventSlots[index], sections[index], positions[index], areSales[index]);
+            sum += HoldPartitions.loadEntry(table.peekEvent(eventSlots[index]), positions[index], cartHashes[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += loadSeats(eventSlots[index], positions[index], areSales[index]);
         }
         count = 0;
         return sum;
@@ -66,21 +69,22 @@ final class EventPrefetcher {
         }
         long sum = loadHeaders(slots, referenceCount);
         int cartHash = CatalogKeys.hashId(request.getCartId());
-        for (int reference = 0; reference < referenceCount; reference++) {
-            sum += HoldTable.loadEntry(table.peekEvent(slots[reference]).holds, cartHash);
-        }
         for (int item = request.getItemStart(); item < referenceCount; item++) {
-            sum += loadSeats(slots[item], request.getSection(item), request.getFirstSeat(item), false);
+            int offset = estimateOffset(slots[item], request.getSection(item), request.getFirstSeat(item));
+            sum += HoldPartitions.loadEntry(table.peekEvent(slots[item]), offset, cartHash)
+                    + loadSeats(slots[item], offset, false);
         }
         sink = sum;
     }
 
     /** Needs the headers of the cart's events. */
     void prefetchItems(Cart cart, boolean isSale) {
+        int cartHash = CatalogKeys.hashId(cart.cartId);
         long sum = 0;
         for (int index = 0; index < cart.itemCount; index++) {
             long item = cart.items[index];
-            sum += loadSeats(PackedItem.getEventSlot(item), CartRequest.NO_SECTION, PackedItem.getOffset(item), isSale);
+            sum += HoldPartitions.loadEntry(table.peekItemEvent(item), PackedItem.getOffset(item), cartHash)
+                    + loadSeats(PackedItem.getEventSlot(item), PackedItem.getOffset(item), isSale);
         }
         sink = sum;
     }
@@ -94,7 +98,7 @@ final class EventPrefetcher {
         for (int index = 0; index < slotCount; index++) {
             Event event = table.peekEvent(slots[index]);
             EventSeats seats = event.seats;
-            sum += event.holds.length + (seats == null ? 0 : seats.loadFields());
+            sum += event.getHolds(0).length + (seats == null ? 0 : seats.loadFields());
         }
         for (int index = 0; index < slotCount; index++) {
             EventSeats seats = table.peekEvent(slots[index]).seats;
@@ -103,8 +107,13 @@ final class EventPrefetcher {
         return sum;
     }
 
-    private long loadSeats(int eventSlot, int section, int position, boolean isSale) {
+    private int estimateOffset(int eventSlot, int section, int position) {
         EventSeats seats = table.peekEvent(eventSlot).seats;
-        return seats == null ? 0 : seats.loadSeats(section, position, isSale);
+        return seats == null ? 0 : seats.estimateOffset(section, position);
+    }
+
+    private long loadSeats(int eventSlot, int offset, boolean isSale) {
+        EventSeats seats = table.peekEvent(eventSlot).seats;
+        return seats == null ? 0 : seats.loadSeats(offset, isSale);
     }
 }

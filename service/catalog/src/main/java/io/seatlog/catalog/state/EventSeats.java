@@ -68,6 +68,7 @@ final class EventSeats {
                 + layout.countBytes()
                 + (long) Long.BYTES * layout.getSectionCount()
                 + (hasSeats ? 2 * SeatBitmap.countBytes(layout.getCapacity()) : 0)
+                + (long) HoldPartitions.BYTES_PER_PARTITION * (HoldPartitions.countPartitions(layout) - 1)
                 + countTreeBytes(layout);
     }
 
@@ -112,13 +113,16 @@ final class EventSeats {
     }
 
     /** For a prefetch; see {@link EventPrefetcher#addItem}. */
-    long loadSeats(int section, int position, boolean isSale) {
-        int offset = position;
-        if (section != CartRequest.NO_SECTION) {
-            int validSection = Math.min(section, counts.length - 1);
-            int searchStart = getSearchStart(validSection);
-            offset = position == Item.NO_SEAT ? searchStart : layout.getStart(validSection) + position;
+    int estimateOffset(int section, int position) {
+        if (section == CartRequest.NO_SECTION) {
+            return position;
         }
+        int validSection = Math.min(section, counts.length - 1);
+        int searchStart = getSearchStart(validSection);
+        return position == Item.NO_SEAT ? searchStart : layout.getStart(validSection) + position;
+    }
+
+    long loadSeats(int offset, boolean isSale) {
         return SeatBitmap.loadSeat(takenSeats, offset) + (isSale ? SeatBitmap.loadSeat(soldSeats, offset) : 0);
     }
 
@@ -396,12 +400,9 @@ final class EventSeats {
         changeItem(item, isSold, false);
     }
 
-    /** @param runCount of the runs that one expiry has freed, or is about to */
-    void prepareExpiry(int runCount) {
-        // Beyond one run per block, finding all bounds again costs less than raising each.
-        if (runCount > layout.getCapacity() / RowBounds.BLOCK_SEATS) {
-            rowBounds = null;
-        }
+    /** Like {@link #freeItem}, but the caller must {@linkplain #raiseBounds(int, int) raise the bounds}. */
+    void freeHeldSeats(long item) {
+        changeSeats(item, layout.findSection(PackedItem.getOffset(item)), false, false);
     }
 
     void changeItem(long item, boolean isSold, boolean isTaken) {
@@ -409,6 +410,13 @@ final class EventSeats {
     }
 
     void changeItem(long item, int section, boolean isSold, boolean isTaken) {
+        changeSeats(item, section, isSold, isTaken);
+        if (!isTaken && rowBounds != null && !layout.isGeneral(section)) {
+            raiseBounds(section, PackedItem.getOffset(item), PackedItem.getCount(item));
+        }
+    }
+
+    private void changeSeats(long item, int section, boolean isSold, boolean isTaken) {
         int offset = PackedItem.getOffset(item);
         int count = PackedItem.getCount(item);
         int difference = isTaken ? count : -count;
@@ -424,9 +432,6 @@ final class EventSeats {
         changeBits(takenSeats, takenDuplicates, offset, count, isTaken);
         if (isSold) {
             changeSoldSeats(offset, count, isTaken);
-        }
-        if (!isTaken && rowBounds != null) {
-            raiseBounds(section, offset, count);
         }
     }
 
@@ -457,6 +462,16 @@ final class EventSeats {
         addCounts(section, -count, count, Integer.MAX_VALUE);
         if (!layout.isGeneral(section)) {
             changeSoldSeats(offset, count, true);
+        }
+    }
+
+    /** Follows the freeing of any seats in a range, which may span sections. */
+    void raiseBounds(int startOffset, int endOffset) {
+        for (int section = layout.findSection(startOffset); layout.getStart(section) < endOffset; section++) {
+            if (layout.getCapacity(section) > MAX_SCANNED_SEATS && !layout.isGeneral(section)) {
+                int start = Math.max(startOffset, layout.getStart(section));
+                raiseBounds(section, start, Math.min(endOffset, layout.getStart(section + 1)) - start);
+            }
         }
     }
 

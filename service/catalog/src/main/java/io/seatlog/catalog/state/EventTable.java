@@ -182,12 +182,14 @@ final class EventTable implements RecordTable {
             event.seats.releaseBytes();
         }
         event.seats = sections == null ? null : new EventSeats(new EventLayout(sections), allocatedBytes);
+        event.setPartitionCount(event.seats == null ? 1 : HoldPartitions.countPartitions(event.seats.layout));
     }
 
-    void setHolds(Event event, long[] holds) {
-        if (holds != event.holds) {
-            holdBytes.add((long) Long.BYTES * (holds.length - event.holds.length));
-            event.holds = holds;
+    void setHolds(Event event, int partition, long[] holds) {
+        long[] oldHolds = event.getHolds(partition);
+        if (holds != oldHolds) {
+            holdBytes.add((long) Long.BYTES * (holds.length - oldHolds.length));
+            event.setHolds(partition, holds);
         }
     }
 

@@ -3,8 +3,8 @@ package io.seatlog.catalog.state;
 import io.seatlog.command.Command;
 
 /**
- * Frees the expired holds of events that no command names, in short steps, so that they do not accumulate for the next command or read. It
- * changes no result: a later command's time is not below the watermark, so that command would free them first.
+ * Frees the expired holds that commands have left, in short steps, so that they do not accumulate for the next command or read. It
+ * changes no result: a later command's time is not below the watermark, nor below its event's.
  */
 final class HoldReclaimer {
     /** A block of a {@link HoldTable} takes about 200 ns, so a backlog takes about a tenth of the time. */
@@ -15,7 +15,7 @@ final class HoldReclaimer {
     /** Checking an idle event takes about as long as a block. */
     private static final int EVENTS_PER_MILLI = 10;
 
-    /** A smaller table costs a command little, and the lanes free it in parallel. It waits for {@link Cart#GRACE_MS}. */
+    /** A smaller backlog costs a command little, and the lanes free it in parallel. It waits for {@link Cart#GRACE_MS}. */
     private static final int MIN_URGENT_ENTRIES = 256;
 
     /** A replay can only estimate the watermark. */
@@ -25,6 +25,9 @@ final class HoldReclaimer {
     private final Occupancy occupancy;
     private int completedSlot;
 
+    /** What a step may still scan. It frees whole partitions, so it can leave a debt for the next steps. */
+    private int blockCount;
+
     HoldReclaimer(CatalogTables tables, Occupancy occupancy) {
         this.tables = tables;
         this.occupancy = occupancy;
@@ -32,19 +35,21 @@ final class HoldReclaimer {
 
     void runStep(long watermarkMs, long elapsedMs) {
         int eventCount = tables.events.getEventCount();
-        int blockCount = BLOCKS_PER_MILLI * (int) Math.min(elapsedMs, MAX_STEP_MS);
+        blockCount = Math.min(0, blockCount) + BLOCKS_PER_MILLI * (int) Math.min(elapsedMs, MAX_STEP_MS);
         long urgentMs = watermarkMs - (tables.hasReplayed ? REPLAY_DELAY_MS : 0);
         for (long count = Math.min(eventCount, Math.min(BLOCKS_PER_MILLI * MAX_STEP_MS, EVENTS_PER_MILLI * elapsedMs));
                 count > 0 && blockCount > 0;
                 count--) {
             int slot = completedSlot % eventCount + 1;
             Event event = tables.events.getEvent(slot);
-            long timeMs = HoldTable.getSize(event.holds) >= MIN_URGENT_ENTRIES ? urgentMs : watermarkMs - Cart.GRACE_MS;
-            if (HoldTable.mayHaveExpired(event.holds, timeMs)) {
+            boolean isUrgent =
+                    event.mayHaveExpiredHolds(urgentMs) && HoldPartitions.countEntries(event) >= MIN_URGENT_ENTRIES;
+            long timeMs = Math.max(event.getTimeMs(), isUrgent ? urgentMs : watermarkMs - Cart.GRACE_MS);
+            if (event.mayHaveExpiredHolds(timeMs)) {
                 tables.events.changes.markEvent(event);
                 blockCount -= occupancy.reclaimExpiredHolds(event, timeMs, blockCount);
             }
-            completedSlot = HoldTable.mayHaveExpired(event.holds, timeMs) ? completedSlot : slot;
+            completedSlot = event.mayHaveExpiredHolds(timeMs) ? completedSlot : slot;
         }
     }
 }

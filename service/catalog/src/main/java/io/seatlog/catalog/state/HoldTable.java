@@ -5,7 +5,7 @@ import io.seatlog.catalog.ReadBudget;
 import java.util.Arrays;
 
 /**
- * The held seats of one event, in a bare array: its size, a binary tree of minima, and a hash table with linear probing. An entry is a run of
+ * The held seats of one of an event's {@link HoldPartitions}, in a bare array: its size, a binary tree of minima, and a hash table with linear probing. An entry is a run of
  * one cart's adjacent seats with its deadline, so neither an expiry nor a read loads a cart. Equal entries are interchangeable.
  *
  * <p>Each leaf of the tree is a lower bound on the deadlines of a block of entries. A hold that ends leaves its bound too low until the time
@@ -14,6 +14,7 @@ import java.util.Arrays;
 final class HoldTable {
     static final long[] EMPTY = {};
     static final int MIN_CAPACITY = 4;
+    static final long NO_DEADLINE = Long.MAX_VALUE >>> 1;
 
     /** Per entry, at the lowest load that {@link #shrinkTable} leaves. */
     static final int MAX_BYTES_PER_HOLD = 72;
@@ -23,11 +24,7 @@ final class HoldTable {
     /** A smaller table would change its size too often. */
     private static final int MIN_SHRINKING_CAPACITY = 64;
 
-    private static final int MIN_SAMPLED_CAPACITY = 1_024;
-    private static final int SAMPLE_SIZE = 64;
-
     private static final int ROOT = 1;
-    private static final long NO_DEADLINE = Long.MAX_VALUE >>> 1;
 
     // A key is a hash, an offset and a count, which is never 0. A value is a deadline, a pool and one flag.
     private static final int COUNT_BITS = 9;
@@ -206,43 +203,30 @@ final class HoldTable {
         Parity.addLong(table, 0, -1);
     }
 
-    /** Returns false if no deadline is up to {@code nowMs}. */
-    static boolean mayHaveExpired(long[] table, long nowMs) {
-        return table.length > 0 && Parity.getLong(table, ROOT) <= nowMs;
-    }
-
-    /** Extrapolates from the last entries, which an unfinished pass has not reached. Returns 0 for a small table. */
-    static int estimateExpiredEntries(long[] table, long nowMs) {
-        if (!mayHaveExpired(table, nowMs) || getCapacity(table) < MIN_SAMPLED_CAPACITY) {
-            return 0;
-        }
-        int expiredCount = 0;
-        for (int position = 0; position < SAMPLE_SIZE; position++) {
-            expiredCount += readDeadlineMs(table, table.length - 2 - 2 * position) <= nowMs ? 1 : 0;
-        }
-        return expiredCount * (getCapacity(table) / SAMPLE_SIZE);
+    /** Returns a lower bound. */
+    static long getEarliestDeadlineMs(long[] table) {
+        return table.length == 0 ? NO_DEADLINE : Parity.getLong(table, ROOT);
     }
 
     /**
-     * Removes and visits the entries whose deadline is not after {@code nowMs}, in one pass, and raises the bounds that it finds too low. A
-     * later call continues where {@code maxBlockCount} has stopped this one.
+     * Removes and visits the entries whose deadline is not after {@code nowMs}, in one pass, and raises the bounds that it finds too low.
      *
      * @return the number of blocks that it has scanned
      */
-    static int removeExpiredEntries(long[] table, long nowMs, int maxBlockCount, EntryVisitor visitor) {
-        return table.length == 0 ? 0 : removeFromSubtree(table, ROOT, nowMs, maxBlockCount, visitor);
+    static int removeExpiredEntries(long[] table, long nowMs, EntryVisitor visitor) {
+        return table.length == 0 ? 0 : removeFromSubtree(table, ROOT, nowMs, visitor);
     }
 
-    private static int removeFromSubtree(long[] table, int node, long nowMs, int maxBlockCount, EntryVisitor visitor) {
-        if (maxBlockCount == 0 || Parity.getLong(table, node) > nowMs) {
+    private static int removeFromSubtree(long[] table, int node, long nowMs, EntryVisitor visitor) {
+        if (Parity.getLong(table, node) > nowMs) {
             return 0;
         }
         if (2 * node >= getTreeEnd(table)) {
             Parity.setLong(table, node, removeFromBlock(table, node, nowMs, visitor));
             return 1;
         }
-        int blockCount = removeFromSubtree(table, 2 * node, nowMs, maxBlockCount, visitor);
-        blockCount += removeFromSubtree(table, 2 * node + 1, nowMs, maxBlockCount - blockCount, visitor);
+        int blockCount = removeFromSubtree(table, 2 * node, nowMs, visitor);
+        blockCount += removeFromSubtree(table, 2 * node + 1, nowMs, visitor);
         Parity.setLong(table, node, Math.min(Parity.getLong(table, 2 * node), Parity.getLong(table, 2 * node + 1)));
         return blockCount;
     }
@@ -331,13 +315,5 @@ final class HoldTable {
         return table[(treeEnd >>> 1) + (index >>> (BLOCK_SHIFT + 1))]
                 + table[treeEnd + index]
                 + table[treeEnd + ((index + 4) & (entryWords - 1))];
-    }
-
-    static long loadEntries(long[] table, int[] cartHashes, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += loadEntry(table, cartHashes[index]);
-        }
-        return sum;
     }
 }

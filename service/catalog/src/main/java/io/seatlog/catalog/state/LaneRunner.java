@@ -1,7 +1,6 @@
 package io.seatlog.catalog.state;
 
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 
 /** Decides when and where the lanes of a window or of a checkpoint's slice run, which affects no result and no state. */
 public interface LaneRunner {
@@ -11,9 +10,9 @@ public interface LaneRunner {
     /** Calls {@code lane} once with each index below {@code laneCount}, in any order or concurrently, and returns after all calls have. */
     void runLanes(int laneCount, IntConsumer lane);
 
-    /** Like {@link #runLanes}, for any number of long tasks. A lane may call it. */
-    default void runTasks(int taskCount, IntConsumer task) {
-        IntStream.range(0, taskCount).forEach(task);
+    /** Returns how many blocks of expired holds a lane scans per millisecond beyond what its commands need. 1,000 take about 0.2 ms. */
+    default int getExpiryBlocksPerMilli() {
+        return 1_000;
     }
 
     /** Lets a reading thread wait for the executor. Without threads, no read meets a running step. */

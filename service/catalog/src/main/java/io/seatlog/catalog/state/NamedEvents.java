@@ -1,13 +1,9 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CatalogLimits;
-import java.util.stream.IntStream;
 
 /** The events that the current command names, and its effective time: the latest of their times, its owner's and its timestamp. */
 final class NamedEvents {
-    /** Their expiry takes about 5 ms on one thread. */
-    static final int MIN_PARALLEL_HOLDS = 1 << 16;
-
     private final EventTable table;
     private final Occupancy occupancy;
 
@@ -76,34 +72,9 @@ final class NamedEvents {
     /** Brings all events to the effective time, after raising that to {@code minTimeMs}. */
     void advanceTime(long minTimeMs) {
         timeMs = Math.max(timeMs, minTimeMs);
-        boolean mayBeParallel = count > 1;
         for (int index = 0; index < count; index++) {
-            Event event = getEventAt(index);
-            if (mayBeParallel && HoldTable.estimateExpiredEntries(event.holds, timeMs) > 0) {
-                mayBeParallel = false;
-                reclaimMassExpiry();
-            }
-            occupancy.advanceTime(event, timeMs);
+            occupancy.advanceTime(getEventAt(index), timeMs);
         }
-    }
-
-    private void reclaimMassExpiry() {
-        if (estimateExpiredHolds() >= MIN_PARALLEL_HOLDS) {
-            occupancy.reclaimInParallel(
-                    IntStream.range(0, count)
-                            .mapToObj(this::getEventAt)
-                            .filter(event -> HoldTable.mayHaveExpired(event.holds, timeMs))
-                            .toList(),
-                    timeMs);
-        }
-    }
-
-    private long estimateExpiredHolds() {
-        long holdCount = 0;
-        for (int index = 0; index < count; index++) {
-            holdCount += HoldTable.estimateExpiredEntries(getEventAt(index).holds, timeMs);
-        }
-        return holdCount;
     }
 
     long getTimeMs() {

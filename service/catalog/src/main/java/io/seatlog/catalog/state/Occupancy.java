@@ -1,18 +1,23 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
-import java.util.List;
 
 /**
- * Keeps what events derive from their carts: the taken seats, the cart counts and the deadlines. A held cart takes seats in an event until
- * that event's time reaches its deadline, or the {@link HoldReclaimer} finds it below the watermark. An expiry neither reads nor changes a cart.
+ * Keeps what events derive from their carts: the taken seats, the cart counts and the deadlines. An expired hold takes its seats until a
+ * command or the {@link HoldReclaimer} frees them, so a command must first free those that can change its result. An expiry neither reads nor
+ * changes a cart.
  */
 final class Occupancy {
+    private static final int MAX_CREDIT_MS = 2;
+
     private final CatalogTables tables;
     private final LaneWriter writer;
     private final HoldRuns runs;
-    private final long[] expiryBuffer = new long[ExpiredRuns.BUFFER_WORDS];
     private long newHoldCount;
+
+    // How many blocks of hold tables this lane may scan beyond what its commands need, as of a time.
+    private long creditBlockCount;
+    private long creditTimeMs;
 
     // What this lane has added to two sums: of the entries of all hold tables, and of the held carts of the events with
     // a ticket limit.
@@ -25,7 +30,7 @@ final class Occupancy {
         runs = new HoldRuns(tables.events);
     }
 
-    /** Raises the event's time, and frees the seats of the holds that have expired by then. */
+    /** Raises the event's time, and frees the holds that have expired by then, unless they are too many. */
     void advanceTime(Event event, long nowMs) {
         tables.reportEventAccess(event);
         tables.events.changes.markEvent(event);
@@ -34,36 +39,63 @@ final class Occupancy {
         }
         event.setTimeMs(nowMs);
         writer.markStatus(event);
-        if (HoldTable.mayHaveExpired(event.holds, nowMs)) {
-            reclaimExpiredHolds(event, nowMs, Integer.MAX_VALUE);
+        if (event.mayHaveExpiredHolds(nowMs)) {
+            long blocksPerMilli = tables.laneRunner.getExpiryBlocksPerMilli();
+            long elapsedMs = Math.clamp(nowMs - creditTimeMs, 0, Cart.GRACE_MS);
+            creditTimeMs = Math.max(creditTimeMs, nowMs);
+            creditBlockCount = Math.min(creditBlockCount + blocksPerMilli * elapsedMs, blocksPerMilli * MAX_CREDIT_MS);
+            creditBlockCount -= reclaimExpiredHolds(event, nowMs, (int) creditBlockCount);
         }
     }
 
-    /** Precedes {@link #advanceTime} for the events of one command, so that their mass expiries take the time of one. */
-    void reclaimInParallel(List<Event> events, long nowMs) {
-        events.forEach(tables.events.changes::markEvent);
-        List<ExpiredRuns> expiries = events.stream()
-                .map(event -> new ExpiredRuns(event, new RemovalQueue(), nowMs, new long[ExpiredRuns.BUFFER_WORDS]))
-                .toList();
-        tables.laneRunner.runTasks(expiries.size(), index -> expiries.get(index).freeRuns(Integer.MAX_VALUE));
-        for (ExpiredRuns expiry : expiries) {
-            writer.removalQueue.takeEntries(expiry.removalQueue);
-            countExpiry(expiry);
-        }
-    }
-
-    /** Frees the seats whose deadline is not after {@code nowMs}; see {@link HoldTable#removeExpiredEntries}. */
+    /** Frees whole partitions until it has scanned {@code maxBlockCount} blocks, and returns their number. */
     int reclaimExpiredHolds(Event event, long nowMs, int maxBlockCount) {
-        var expiry = new ExpiredRuns(event, writer.removalQueue, nowMs, expiryBuffer);
-        int blockCount = expiry.freeRuns(maxBlockCount);
-        countExpiry(expiry);
+        return reclaimPartitions(event, 0, event.getPartitionCount(), nowMs, maxBlockCount);
+    }
+
+    /** Like {@link #reclaimExpiredHolds}, for the holds that can overlap a range of one section. Returns false if it has found none. */
+    boolean reclaimHolds(Event event, int section, int startOffset, int endOffset, int maxBlockCount) {
+        if (!event.mayHaveExpiredHolds(event.getTimeMs())) {
+            return false;
+        }
+        int firstPartition = HoldPartitions.getFirstPartition(event.getSeats().layout, section, startOffset);
+        int endPartition = HoldPartitions.getEndPartition(endOffset);
+        return reclaimPartitions(event, firstPartition, endPartition, event.getTimeMs(), maxBlockCount) > 0;
+    }
+
+    /** Returns whether the event has fewer unexpired carts than its {@code maxCarts}. */
+    boolean hasRoomForCart(Event event) {
+        while (event.getCartCount() >= event.getMaxCarts()) {
+            if (!event.mayHaveExpiredHolds(event.getTimeMs())) {
+                return false;
+            }
+            var _ = reclaimExpiredHolds(event, event.getTimeMs(), 1);
+        }
+        return true;
+    }
+
+    private int reclaimPartitions(Event event, int firstPartition, int endPartition, long nowMs, int maxBlockCount) {
+        int blockCount = 0;
+        int partition = firstPartition;
+        for (; partition < endPartition && blockCount < maxBlockCount; partition++) {
+            if (HoldTable.getEarliestDeadlineMs(event.getHolds(partition)) <= nowMs) {
+                blockCount += Math.max(1, reclaimPartition(event, partition, nowMs));
+            }
+        }
+        if (blockCount > 0 || partition - firstPartition == event.getPartitionCount()) {
+            event.setEarliestDeadlineMs(HoldPartitions.findEarliestDeadlineMs(event));
+        }
         return blockCount;
     }
 
-    private void countExpiry(ExpiredRuns expiry) {
-        expiry.event.addCartCounts(-expiry.cartCount, -expiry.cartCount);
-        countHolds(expiry.event, -expiry.cartCount, -expiry.runCount);
-        tables.events.setHolds(expiry.event, expiry.remainingHolds);
+    private int reclaimPartition(Event event, int partition, long nowMs) {
+        long[] holds = event.getHolds(partition);
+        var expiry = new ExpiredRuns(event.getSeats(), writer.removalQueue, nowMs);
+        int blockCount = expiry.freeRuns(holds);
+        event.addCartCounts(-expiry.cartCount, -expiry.cartCount);
+        countHolds(event, -expiry.cartCount, -expiry.runCount);
+        tables.events.setHolds(event, partition, HoldTable.shrinkTable(holds, event.getSlot()));
+        return blockCount;
     }
 
     /** Counts a cart in all its events, whose seats it has taken. */
@@ -82,10 +114,13 @@ final class Occupancy {
         event.addCartCounts(cartCount, cartCount);
         newHoldCount += cartCount;
         countHolds(event, cartCount, 1);
+        event.setEarliestDeadlineMs(Math.min(event.getEarliestDeadlineMs(), cart.deadlineMs));
+        long key = runs.createKey(cart);
+        int partition = HoldPartitions.findPartition(event, key);
         tables.events.setHolds(
                 event,
-                HoldTable.addHold(
-                        event.holds, event.getSlot(), runs.createKey(cart), runs.createValue(cart.deadlineMs)));
+                partition,
+                HoldTable.addHold(event.getHolds(partition), event.getSlot(), key, runs.createValue(cart.deadlineMs)));
     }
 
     /** Undoes {@link #addCart}. The caller frees the seats. */
@@ -123,16 +158,21 @@ final class Occupancy {
     private void endRun(Event event, Cart cart) {
         event.addCartCounts(0, -runs.countCarts());
         countHolds(event, -runs.countCarts(), -1);
-        HoldTable.removeHold(event.holds, runs.createKey(cart), runs.createValue(cart.deadlineMs));
-        tables.events.setHolds(event, HoldTable.shrinkTable(event.holds, event.getSlot()));
+        long key = runs.createKey(cart);
+        int partition = HoldPartitions.findPartition(event, key);
+        long[] holds = event.getHolds(partition);
+        HoldTable.removeHold(holds, key, runs.createValue(cart.deadlineMs));
+        tables.events.setHolds(event, partition, HoldTable.shrinkTable(holds, event.getSlot()));
     }
 
     /** Precedes the change of the cart's own deadline. */
     void extendHold(Cart cart, long deadlineMs) {
         for (runs.startCart(cart); runs.findNextRun(cart); ) {
+            Event event = tables.accessEvent(runs.getRun());
+            long key = runs.createKey(cart);
             HoldTable.replaceValue(
-                    tables.accessEvent(runs.getRun()).holds,
-                    runs.createKey(cart),
+                    event.getHolds(HoldPartitions.findPartition(event, key)),
+                    key,
                     runs.createValue(cart.deadlineMs),
                     runs.createValue(deadlineMs));
         }
@@ -140,8 +180,11 @@ final class Occupancy {
 
     /** For an event that is being archived. */
     void dropHolds(Event event) {
-        countHolds(event, -event.getHeldCartCount(), -HoldTable.getSize(event.holds));
-        tables.events.setHolds(event, HoldTable.EMPTY);
+        countHolds(event, -event.getHeldCartCount(), -HoldPartitions.countEntries(event));
+        for (int partition = 0; partition < event.getPartitionCount(); partition++) {
+            tables.events.setHolds(event, partition, HoldTable.EMPTY);
+        }
+        event.setEarliestDeadlineMs(HoldTable.NO_DEADLINE);
     }
 
     /** Returns how often a held cart has entered an event since the last call. */
@@ -155,6 +198,7 @@ final class Occupancy {
     void resetHoldCounts() {
         holdCount = 0;
         limitedHoldCount = 0;
+        creditTimeMs = 0;
     }
 
     private void countHolds(Event event, int cartDifference, int runDifference) {

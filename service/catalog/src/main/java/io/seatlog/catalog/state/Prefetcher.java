@@ -47,7 +47,10 @@ final class Prefetcher {
     private long busyEventId;
 
     private int busyGroupSlot;
-    private final int[] busyCartHashes = new int[CAPACITY];
+    // One element per reference to it.
+    private final int[] busyCartIndexes = new int[CAPACITY];
+    private final int[] busySections = new int[CAPACITY];
+    private final int[] busyPositions = new int[CAPACITY];
     private int busyCount;
 
     // One element per reference to another event.
@@ -112,7 +115,9 @@ final class Prefetcher {
         int reference = 0;
         do {
             if (request.getEventId(reference) == busyEventId) {
-                busyCartHashes[busyCount++] = cartHash;
+                busySections[busyCount] = request.getSection(reference);
+                busyPositions[busyCount] = request.getFirstSeat(reference);
+                busyCartIndexes[busyCount++] = cartIndex;
                 addCount(ownerHash, busyGroupSlot, request.getSection(reference), sellingFlag);
             } else {
                 eventIds[coldCount] = request.getEventId(reference);
@@ -135,6 +140,7 @@ final class Prefetcher {
         sink = loadRoots()
                 + loadCells()
                 + store.cells.loadExtensions(cartSlots, cartCount)
+                + loadBusyHolds()
                 + loadEvents()
                 + loadCounts();
         if (coldCount > 3 * busyCount) {
@@ -160,10 +166,6 @@ final class Prefetcher {
                 + store.cells.loadFreeExtensions(writer.getFreeSlots(), extensionCount);
         for (int index = 0; index < coldCount; index++) {
             sum += tables.events.loadSlot(eventIds[index]);
-        }
-        int busySlot = busyCount == 0 ? 0 : tables.events.findSlot(busyEventId);
-        if (busySlot != 0) {
-            sum += HoldTable.loadEntries(tables.events.peekEvent(busySlot).holds, busyCartHashes, busyCount);
         }
         return sum + store.cartsById.loadEntries(cartHashes, cartCount);
     }
@@ -203,6 +205,25 @@ final class Prefetcher {
             cellSlots[count++] = store.soldByOwner.getRoot(soldOwnerHashes[index]);
         }
         return store.cells.loadCells(cellSlots, count);
+    }
+
+    private long loadBusyHolds() {
+        int slot = busyCount == 0 ? 0 : tables.events.findSlot(busyEventId);
+        if (slot == 0) {
+            return 0;
+        }
+        Event event = tables.events.peekEvent(slot);
+        for (int index = 0; event.getPartitionCount() > 1 && index < busyCount; index++) {
+            int section = busySections[index];
+            int storedOffset = PackedItem.getOffset(store.cells.loadFirstItem(cartSlots[busyCartIndexes[index]]));
+            busyPositions[index] = event.getSeats()
+                    .estimateOffset(section, section == CartRequest.NO_SECTION ? storedOffset : busyPositions[index]);
+        }
+        long sum = 0;
+        for (int index = 0; index < busyCount; index++) {
+            sum += HoldPartitions.loadEntry(event, busyPositions[index], cartHashes[busyCartIndexes[index]]);
+        }
+        return sum;
     }
 
     private long loadEvents() {

@@ -34,13 +34,6 @@ final class RemovalQueue {
         entryCount++;
     }
 
-    /** {@code source} must not be used afterwards. */
-    void takeEntries(RemovalQueue source) {
-        source.slotsByInterval.forEach((interval, entries) ->
-                entries.moveValues(slotsByInterval.computeIfAbsent(interval, _ -> new LongStack()), entries.getSize()));
-        entryCount += source.entryCount;
-    }
-
     long countBytes() {
         return Long.BYTES * entryCount;
     }

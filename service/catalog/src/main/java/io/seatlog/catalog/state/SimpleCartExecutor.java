@@ -74,6 +74,7 @@ final class SimpleCartExecutor {
         if (store.heldByOwner.containsOwner(owner)
                 || (notAfterMs != 0 && notAfterMs < nowMs)
                 || notAfterMs > nowMs + CatalogLimits.MAX_NOT_AFTER_LEAD_MS
+                || event.mayHaveExpiredHolds(nowMs)
                 || event.getCartCount() >= event.getMaxCarts()
                 || Allocator.checkPosition(seats.layout, section, request.getFirstSeat(0), count, false)
                         != CatalogStatus.OK

@@ -18,13 +18,11 @@ import io.seatlog.catalog.ReadBudget;
 import io.seatlog.catalog.Section;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The work of commands, reads and cleanup steps, once clients have accumulated many carts. */
 class BoundedWorkTest extends CatalogDriver {
@@ -56,7 +54,7 @@ class BoundedWorkTest extends CatalogDriver {
             event.getSeats().changeItem(item, false, true);
         }
         occupancy.addCart(unstoredCart);
-        assertThat(HoldTable.getSize(event.holds)).as("runs").isEqualTo(3);
+        assertThat(HoldPartitions.countEntries(event)).as("runs").isEqualTo(3);
         occupancy.advanceTime(event, nowMs + TTL_MS);
         assertThat(event.getSeats().isRangeFree(0, 0, 80)).isTrue();
         assertThat(event.getCartCount()).isZero();
@@ -83,19 +81,8 @@ class BoundedWorkTest extends CatalogDriver {
     }
 
     @Test
-    void aCommandReclaimsSeveralEventsInParallelLikeOneAfterAnother() {
-        catalog.setLaneRunner(new LaneRunner() {
-            @Override
-            public void runLanes(int laneCount, IntConsumer lane) {
-                IntStream.range(0, laneCount).forEach(lane);
-            }
-
-            @Override
-            public void runTasks(int taskCount, IntConsumer task) {
-                IntStream.range(0, taskCount).parallel().forEach(task);
-            }
-        });
-        int cartCount = NamedEvents.MIN_PARALLEL_HOLDS / 2;
+    void aCommandAfterAMassExpiryInSeveralEventsGetsTheirBestSeats() {
+        int cartCount = 2 * HoldPartitions.SEATS_PER_PARTITION;
         List<Long> eventIds = LongStream.rangeClosed(2, 9).boxed().toList();
         eventIds.forEach(id -> expect(OK, new CreateEvent(id, List.of(Section.createSeated(cartCount, 50)))));
         List<Item> items = eventIds.stream().map(id -> bestSeats(id, 1)).toList();
@@ -107,8 +94,10 @@ class BoundedWorkTest extends CatalogDriver {
                 .isEqualTo(eventIds.stream().map(id -> namedSeats(id, 100, 1)).toList());
         expect(OK, new Purchase(7, 7, eventIds, 0));
         eventIds.forEach(id -> assertThat(getCounts(id, 0)).containsExactly(cartCount - 101, 100, 1, 0));
-        // The sweep would not find the carts in one step.
-        catalog.onWatermarkAdvanced((nowMs + 2 * Cart.GRACE_MS) * 1000);
+        // The sweep would not find the carts in these steps.
+        for (int step = 0; step < 10; step++) {
+            catalog.onWatermarkAdvanced((nowMs + 2 * Cart.GRACE_MS + 100L * step) * 1000);
+        }
         assertThat(catalog.getTotals().cartCount()).isEqualTo(101);
     }
 
@@ -127,7 +116,6 @@ class BoundedWorkTest extends CatalogDriver {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/unbounded-work.md", withExceptions = AssertionError.class)
     void aCommandDirectlyAfterAMassExpiryFreesOnlyWhatItNeeds() {
         var tables = new CatalogTables(CART_COUNT, () -> {});
         Occupancy occupancy = new Lane(tables, 0, () -> {}).occupancy;
@@ -141,7 +129,25 @@ class BoundedWorkTest extends CatalogDriver {
             occupancy.addCart(cart);
         }
         occupancy.advanceTime(event, nowMs + TTL_MS);
-        assertThat(CART_COUNT - HoldTable.getSize(event.holds)).isLessThan(CART_COUNT / 2);
+        assertThat(CART_COUNT - HoldPartitions.countEntries(event)).isLessThan(CART_COUNT / 2);
+    }
+
+    /** The rest then exceeds the budget of a read. */
+    @ParameterizedTest
+    @CsvSource({"0, -1", "0, 59990", "1, -1"})
+    void aHoldDirectlyAfterAMassExpiryLeavesMostOfIt(int section, int firstSeat) {
+        int seatCount = 8 * HoldPartitions.SEATS_PER_PARTITION;
+        expect(OK, new CreateEvent(2, List.of(Section.createSeated(seatCount, 50), Section.createGeneral(seatCount))));
+        for (int cartId = 1; cartId <= seatCount; cartId++) {
+            expect(OK, createHold(cartId, cartId, Item.ofCount(2, section, 1)));
+        }
+        nowMs += TTL_MS;
+
+        expect(OK, createHold(seatCount + 1, 1, new Item(2, section, firstSeat, 2)));
+
+        assertThatThrownBy(() -> catalog.findEvent(2, nowMs, new ReadBudget(seatCount / 2 / 8)))
+                .isInstanceOf(ExpensiveReadException.class);
+        assertThat(getCounts(2, section)).containsExactly(seatCount - 2, 2, 0, 0);
     }
 
     private boolean isSummaryFree() {

@@ -20,7 +20,7 @@ class HoldTableTest {
 
     /** Few IDs give long clusters, equal entries, and clusters that wrap around the table's end. */
     @Test
-    void behavesLikeAMultisetWhereverAnExpiryIsInterrupted() {
+    void behavesLikeAMultiset() {
         for (long seed = 0; seed < 100; seed++) {
             var random = new SplittableRandom(seed);
             int idCount = 1 << random.nextInt(1, 12);
@@ -34,12 +34,12 @@ class HoldTableTest {
                     Entry entry = expected.remove(random.nextInt(expected.size()));
                     HoldTable.removeHold(table, entry.key, entry.value);
                 }
-                checkExpiry(expected, nowMs, random.nextInt(1, 8));
+                checkExpiry(expected, nowMs);
             }
         }
     }
 
-    private void checkExpiry(List<Entry> entries, long nowMs, int maxBlockCount) {
+    private void checkExpiry(List<Entry> entries, long nowMs) {
         List<Entry> expired =
                 entries.stream().filter(entry -> entry.getDeadlineMs() <= nowMs).toList();
         entries.removeAll(expired);
@@ -48,11 +48,8 @@ class HoldTableTest {
                 table, nowMs, ReadBudget.createUnlimited(), (key, value) -> visited.add(new Entry(key, value)));
         assertThat(visited).containsExactlyInAnyOrderElementsOf(expired);
         visited.clear();
-        while (HoldTable.mayHaveExpired(table, nowMs)) {
-            assertThat(HoldTable.removeExpiredEntries(
-                            table, nowMs, maxBlockCount, (key, value) -> visited.add(new Entry(key, value))))
-                    .isBetween(1, maxBlockCount);
-        }
+        HoldTable.removeExpiredEntries(table, nowMs, (key, value) -> visited.add(new Entry(key, value)));
+        assertThat(HoldTable.getEarliestDeadlineMs(table)).isGreaterThan(nowMs);
         assertThat(visited).containsExactlyInAnyOrderElementsOf(expired);
         table = HoldTable.shrinkTable(table, eventSlot);
         assertThat(HoldTable.getSize(table)).isEqualTo(entries.size());
@@ -64,8 +61,7 @@ class HoldTableTest {
             addEntry(cartId, cartId, cartId <= 100 ? 20 : 10);
         }
         int capacity = HoldTable.getCapacity(table);
-        assertThat(HoldTable.removeExpiredEntries(table, 10, Integer.MAX_VALUE, (_, _) -> {}))
-                .isLessThanOrEqualTo(capacity / 8);
+        assertThat(HoldTable.removeExpiredEntries(table, 10, (_, _) -> {})).isLessThanOrEqualTo(capacity / 8);
         assertThat(HoldTable.getSize(table)).isEqualTo(100);
         assertThat(Long.BYTES * HoldTable.shrinkTable(table, eventSlot).length)
                 .isLessThanOrEqualTo(100 * HoldTable.MAX_BYTES_PER_HOLD);

@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,11 +64,6 @@ public final class ThreadLaneRunner implements LaneRunner {
         window.throwFailure();
         double ratio = (double) (window.totalNanos.get() - firstNanos) / Math.max(1, firstNanos);
         workRatio = Math.min(MAX_COMMAND_LANES, workRatio + Math.copySign(RATIO_STEP, ratio - workRatio));
-    }
-
-    @Override
-    public void runTasks(int taskCount, IntConsumer task) {
-        IntStream.range(0, taskCount).parallel().forEach(task);
     }
 
     @Override

@@ -1,0 +1,77 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.catalog.CatalogLimits;
+
+/**
+ * Divides an event's holds among {@link HoldTable}s by their offsets, so that a command can free the expired ones among the seats that it needs,
+ * and leave the others. See journal/unbounded-work.md.
+ */
+final class HoldPartitions {
+    /** Freeing this many single seats takes under 1 ms. */
+    static final int SEATS_PER_PARTITION = 1 << 14;
+
+    /** A reference, and the smallest table, which outlasts its entries. */
+    static final int BYTES_PER_PARTITION = 104;
+
+    private HoldPartitions() {}
+
+    static int countPartitions(EventLayout layout) {
+        return getEndPartition(layout.getCapacity());
+    }
+
+    /** Returns the partition of an entry, which for seats is that of the first. */
+    static int findPartition(Event event, long key) {
+        return findPartition(event, PackedItem.getOffset(HoldTable.getRun(key, 0)), HoldTable.getHash(key));
+    }
+
+    static int findPartition(Event event, int offset, int hash) {
+        if (event.getPartitionCount() == 1) {
+            return 0;
+        }
+        EventLayout layout = event.getSeats().layout;
+        int section = layout.findSection(offset);
+        // All general admission of a section has its first offset. The table uses the low bits of the hash.
+        return layout.isGeneral(section)
+                ? (layout.getStart(section)
+                                + (int) (((long) hash * layout.getCapacity(section)) >>> CatalogKeys.ID_HASH_BITS))
+                        / SEATS_PER_PARTITION
+                : offset / SEATS_PER_PARTITION;
+    }
+
+    /** Returns the first partition with a run that can reach {@code offset}, which is in {@code section}. */
+    static int getFirstPartition(EventLayout layout, int section, int offset) {
+        return Math.max(layout.getStart(section), offset - CatalogLimits.MAX_CART_SEATS + 1) / SEATS_PER_PARTITION;
+    }
+
+    /** Returns the first partition without a run that starts before {@code endOffset}. */
+    static int getEndPartition(int endOffset) {
+        return Math.ceilDiv(endOffset, SEATS_PER_PARTITION);
+    }
+
+    static int countEntries(Event event) {
+        int entryCount = 0;
+        for (int partition = 0; partition < event.getPartitionCount(); partition++) {
+            entryCount += HoldTable.getSize(event.getHolds(partition));
+        }
+        return entryCount;
+    }
+
+    /** Returns a lower bound on all deadlines. */
+    static long findEarliestDeadlineMs(Event event) {
+        long deadlineMs = HoldTable.NO_DEADLINE;
+        for (int partition = 0; partition < event.getPartitionCount(); partition++) {
+            deadlineMs = Math.min(deadlineMs, HoldTable.getEarliestDeadlineMs(event.getHolds(partition)));
+        }
+        return deadlineMs;
+    }
+
+    /** For a prefetch, which may pass an {@code offset} beyond the event. */
+    static long loadEntry(Event event, int offset, int cartHash) {
+        int partition = event.getPartitionCount() == 1
+                ? 0
+                : findPartition(
+                        event, Math.clamp(offset, 0, event.getSeats().layout.getCapacity() - 1), cartHash);
+        return HoldTable.loadEntry(event.getHolds(partition), cartHash);
+    }
+}
