@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class SweepTest {
@@ -58,20 +57,13 @@ class SweepTest {
                 3_020_139,
                 20_002_481,
                 21_036_305,
-                32_003_779
+                32_003_779,
+                45_028_941
             })
     void formerlyFailingSeedPasses(long seed) {
         assertThat(Sweep.runSeeds(seed, 1, PlantedBug.NONE, 1, 1).getFailures())
                 .map(Simulation.Result::describeOutcome)
                 .isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "With half of a bare quorum's clocks slow, a replica steps back to the stored time",
-            withExceptions = AssertionError.class)
-    void clusterTimeStaysCurrentBesideTwoSlowClocks() {
-        formerlyFailingSeedPasses(45_028_941);
     }
 
     @Test

@@ -52,6 +52,29 @@ class AmbiguousClocksTest extends ClockScenario {
                 R2);
     }
 
+    /** The slow clock is after the stored time, since the outage was longer than its error. */
+    @Test
+    void slowClockAtStartEqualsJumpOfTwoRunningReplicas() {
+        assertIndistinguishable(
+                _ -> {
+                    crashReplicas(R2, R3, R4);
+                    runFor(5 * SECOND + ERROR);
+                    setClockOffsets(-ERROR, R2);
+                    startProcesses(R2);
+                },
+                _ -> {
+                    crashReplicas(R2, R3, R4);
+                    runFor(5 * SECOND);
+                    getReplica(R0).monotonicOffsetMicros = ERROR;
+                    getReplica(R1).monotonicOffsetMicros = ERROR;
+                    setClockOffsets(ERROR, R0, R1);
+                    startProcesses(R2);
+                },
+                R0,
+                R1,
+                R2);
+    }
+
     @Test
     void slowClockAtStartEqualsJumpOfRunningReplicaBesideFastClock() {
         long error = 1500 * MILLISECOND;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.testing.Request;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -189,10 +190,28 @@ class SlowClockTest extends ClockScenario {
         assertExecutionFromSubmission(R0, new Request("retry", cluster.getTime() - 20 * SECOND, 0, KEY));
     }
 
+    /** A clock before the stored time is wrong, so at most one of the other two is ahead. */
+    @ParameterizedTest(name = "{0} keep running, outage of {1} ms, slow by {2} ms")
+    @CsvSource({"2, 1500, 4000", "2, 2000, 5000", "2, 5000, 9000", "2, 20000, 40000", "1, 1500, 4000", "1, 5000, 9000"})
+    void startWithClockBeforeStoredTimeSetsNoRunningTimeBack(int runningCount, long outageMillis, long errorMillis) {
+        startThreeReplicas();
+        int[] starting = Arrays.copyOfRange(LIVE, runningCount, LIVE.length);
+        crashReplicas(starting);
+        runFor(outageMillis * MILLISECOND);
+        setClockOffsets(-errorMillis * MILLISECOND, R2);
+        startProcesses(starting);
+
+        for (int step = 0; step < 100; step++) {
+            runFor(30 * MILLISECOND);
+            assertThat(getTimeError(R0)).isBetween(-MAX_ERROR, MAX_ERROR);
+        }
+        requireProgressAtTrueTime(LIVE);
+    }
+
     /** Time continues from the stored time, so the timestamps that R0 has given up since then must pass again. */
-    @ParameterizedTest(name = "R0 restarts: {0}")
-    @ValueSource(booleans = {false, true})
-    void quorumServesAfterStepBackToStoredTime(boolean restartsAll) {
+    @ParameterizedTest(name = "R0 restarts: {0}, slow by {1} s")
+    @CsvSource({"false, 6", "true, 9"})
+    void quorumServesAfterStepBackToStoredTime(boolean restartsAll, long errorSeconds) {
         startThreeReplicas();
         crashReplicas(R1);
         // R2 stores the limits that R0 requests until its time is no longer synchronized.
@@ -200,7 +219,7 @@ class SlowClockTest extends ClockScenario {
         crashReplicas(R2);
         runFor(SECOND);
         // R1 confirms them, but no majority is in contact that could advance the stored time.
-        setClockOffsets(-9 * SECOND, R1);
+        setClockOffsets(-errorSeconds * SECOND, R1);
         startProcesses(R1);
         runFor(3 * SECOND);
         startProcesses(restartsAll ? LIVE : new int[] {R1, R2});

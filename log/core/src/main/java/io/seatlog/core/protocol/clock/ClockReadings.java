@@ -2,6 +2,7 @@ package io.seatlog.core.protocol.clock;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -59,19 +60,29 @@ final class ClockReadings {
 
     /** Returns the latest time that a correct wall clock has reached. Those before {@code wrongBefore} are wrong. */
     long findProvenOffset(long wrongBefore) {
-        return selectProven(wrongBefore, reading -> {
+        return selectProven(reading -> estimateWall(reading) < wrongBefore, reading -> {
             long lower = reading.wall.agreesWith(ownWallOffset) ? ownWallOffset : reading.wall.lower();
             return !reading.hasStepped() || isCorrection(reading) ? lower : lower - reading.wallStep;
         });
     }
 
-    /** Returns the latest time that a replica with two correct clocks has reached, by its wall clock or established time. */
-    long findSupportedOffset(long wrongBefore) {
-        return selectProven(
-                wrongBefore,
-                reading -> reading.isEstablished
-                        ? Math.max(estimateWall(reading), reading.cluster.estimateOffset(ownWallOffset))
-                        : estimateWall(reading));
+    /**
+     * Returns the latest time that a replica with two correct clocks has reached, by its wall clock or established time.
+     *
+     * @param storedWallOffset a wall clock that is certainly before it is wrong too, unless all clocks were corrected
+     */
+    long findSupportedOffset(long wrongBefore, long storedWallOffset) {
+        // A replica counts with its established time only while it is not known to be wrong, so neither bound implies
+        // the other.
+        return Math.max(
+                selectProven(reading -> estimateWall(reading) < wrongBefore, this::estimateLaterClock),
+                selectProven(reading -> reading.wall.upper() < storedWallOffset, this::estimateLaterClock));
+    }
+
+    private long estimateLaterClock(Reading reading) {
+        return reading.isEstablished
+                ? Math.max(estimateWall(reading), reading.cluster.estimateOffset(ownWallOffset))
+                : estimateWall(reading);
     }
 
     /** Whether a step may have corrected a slow clock. A step of a majority may come from a bad time source. */
@@ -82,12 +93,10 @@ final class ClockReadings {
     }
 
     /** Each replica that is known to be wrong leaves one fewer that can be ahead. */
-    private long selectProven(long wrongBefore, ToLongFunction<Reading> getOffset) {
-        int wrongCount = (int) readings.stream()
-                .filter(reading -> estimateWall(reading) < wrongBefore)
-                .count();
-        long[] sorted = sortOffsets(reading ->
-                estimateWall(reading) < wrongBefore ? estimateWall(reading) : getOffset.applyAsLong(reading));
+    private long selectProven(Predicate<Reading> isWrong, ToLongFunction<Reading> getOffset) {
+        int wrongCount = (int) readings.stream().filter(isWrong).count();
+        long[] sorted =
+                sortOffsets(reading -> isWrong.test(reading) ? estimateWall(reading) : getOffset.applyAsLong(reading));
         return sorted[Math.min(sorted.length - majoritySize + wrongCount, majoritySize - 1)];
     }
 

@@ -366,7 +366,7 @@ public final class ClusterClock {
         }
         ClockReadings readings = collectReadings();
         updateStoredWallTime(readings);
-        long supported = Math.max(getStoredOffset(), readings.findSupportedOffset(getWrongClockThreshold()));
+        long supported = findSupportedOffset(readings);
         if (phase == Phase.ESTABLISHED
                 && !isAwaitingPeers
                 && offset > supported + MAX_UNCONFIRMED_LEAD
@@ -392,6 +392,15 @@ public final class ClusterClock {
                 || getMaxLagMicros() == 0
                 || !isAwaitingPeers
                 || samplesByPeer.size() >= jumpFilter.countRecentPeers(monotonicMicros);
+    }
+
+    /**
+     * Returns the offset up to which an established time is accepted. That continues a running time and sets none from a wall
+     * clock, so it needs no margin for a correction of all clocks during a downtime, only one for the error of a sample.
+     */
+    private long findSupportedOffset(ClockReadings readings) {
+        long storedWallOffset = storedTime.wallMicros() - Timeouts.CONTACT - monotonicMicros;
+        return Math.max(getStoredOffset(), readings.findSupportedOffset(getWrongClockThreshold(), storedWallOffset));
     }
 
     private void confirmWallLead() {

@@ -6,8 +6,8 @@
  * majority of the wall clocks has shown. The <em>proven time</em> is the latest that a majority of the wall clocks has
  * reached; each clock that is known to be wrong reduces that majority by one, and a forward step counts only if a
  * minority has stepped, to the time of a clock that has not. The <em>supported time</em> is the same, where a replica
- * counts with the later of its wall clock and its established time; it is at least the stored time. A timestamp limit
- * is no evidence of the time.
+ * counts with the later of its wall clock and its established time; it is at least the stored time. For it, a wall clock
+ * also counts as wrong from 600 ms before the stored time less that lead. A timestamp limit is no evidence of the time.
  *
  * <ul>
  *   <li>A start samples all peers, or a majority for 400 ms (2 s in a restart while no peer has an established time).
