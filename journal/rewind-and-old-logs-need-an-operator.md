@@ -1,6 +1,6 @@
-# What `--trust-clients`, logs before 0.4.0 and `--allow-stale` cannot know
+# What `--trust-clients` and logs before 0.4.0 cannot know
 
-Three documented limits were examined again. Each stays.
+Three documented limits were examined again. The first two stay; the third [is fixed](stale-backup-lacks-last-commands.md).
 
 ## `rewind-backup --trust-clients`
 
@@ -19,9 +19,3 @@ A restore has a new CA and token, so a retry arrives only if a client is reconfi
 
 These did not log whether a peer was idle, and two executions with different results can leave [the same files](offline-backup-invents-sales.md). No program can tell them apart.
 The backup omits those commands, and exits with 1; with every directory, `--assume-idle-peers` is exact.
-
-## `backup --allow-stale` after a restart
-
-A replica without a quorum replays only up to the last announcements that it logged, in steps of 1 s. Executing further would need its peers' confirmation, or guess an order.
-Logging each announcement before it is used would add a sync to every command's path, to serve a case that `backup --data-dir` covers exactly, since it merges the files and needs no announcements.
-The stale backup prints the time through which it is complete. Not attempted: serving the offline replay through a running replica.

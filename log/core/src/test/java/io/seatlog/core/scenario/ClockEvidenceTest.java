@@ -147,6 +147,24 @@ class ClockEvidenceTest extends ClockScenario {
     }
 
     @Test
+    void jumpAfterRestartWithoutPeersExecutesNothingBeforeItsTimestamp() {
+        startCluster(new Settings().setLookahead(Lookahead.OFF));
+        runFor(4 * SECOND);
+        getReplica(R0).monotonicOffsetMicros = 500 * MILLISECOND;
+        Request request = createRequestAtTimeOfR0();
+        submitRequest(R0, request);
+        runFor(100 * MILLISECOND);
+        partitionReplicas(R1);
+        startProcesses(R1);
+        runFor(50 * MILLISECOND);
+        getReplica(R1).monotonicOffsetMicros = HOUR;
+        setClockOffsets(HOUR, R1);
+
+        runUntil(() -> hasExecuted(R1, request));
+        assertNoEarlyExecution(R1);
+    }
+
+    @Test
     void restartedMajorityWithWrongClocksWaitsForHandshakesOfRunningReplicas() {
         startWideAreaCluster();
         setClockOffsets(HOUR, ALL);

@@ -248,6 +248,34 @@ class OfflineExecutionTest extends Scenario {
         assertThat(hasExecuted(R0, request)).isTrue();
     }
 
+    /** A backup without a quorum has the state of the running replica. */
+    @ParameterizedTest
+    @CsvSource({"1, OFF", "2, OFF", "3, OFF", "4, ON", "5, ON", "6, ON", "7, AUTO", "8, AUTO", "9, AUTO"})
+    void restartWithoutPeersExecutesAllThatHadExecuted(long seed, Lookahead lookahead) {
+        var random = new SplittableRandom(seed);
+        startCluster(new Settings().setLookahead(lookahead).setSnapshotIntervalMicros(700 * MILLISECOND));
+        if (seed % 3 == 0) {
+            cluster.enableLatency();
+        }
+        List<Request> requests = new ArrayList<>();
+        for (int step = random.nextInt(100, 200); step > 0; step--) {
+            requests.add(createRequest("command" + step, random.nextInt(KEY_COUNT), KEY_COUNT + random.nextInt(20)));
+            submitRequest(random.nextInt(5), requests.getLast());
+            runFor(random.nextInt(5, 40) * MILLISECOND);
+        }
+        requests.removeIf(request -> !hasExecuted(R0, request));
+        assertThat(requests).hasSizeGreaterThan(50);
+
+        crashReplicas(R0, R1, R2, R3, R4);
+        // Heartbeats that are still in transit would show a later stored time.
+        runFor(SECOND);
+        getReplica(R0).clockOffsetMicros = seed % 4 == 0 ? -20 * SECOND : 0;
+        getReplica(R0).startProcess();
+        runFor(3 * SECOND);
+
+        assertThat(requests).filteredOn(request -> !hasExecuted(R0, request)).isEmpty();
+    }
+
     @ParameterizedTest(name = "snapshot intervals of {0} s and {1} s")
     @CsvSource({"100, 100", "1, 100", "100, 1", "1, 1"})
     void rejectsHistoriesThatHaveForked(int firstIntervalSeconds, int secondIntervalSeconds) {

@@ -80,6 +80,9 @@ public final class ClusterClock {
     private long confirmedWallLead;
 
     private StoredTime storedTime = StoredTime.UNKNOWN;
+    /** The stored time plus half of the time since, with little for a jump. The log's stored time precedes its last commands. */
+    private long countedMicros;
+
     private long provenMicros;
     private long adjustedAt;
     private long lackedMajorityAt;
@@ -181,11 +184,13 @@ public final class ClusterClock {
      * jumped. A peer's report counts with its shortest message delay.
      */
     public long getExecutableMicros() {
+        if (phase == Phase.UNSET) {
+            // This replica and its starting peers would only confirm each other's wall clocks.
+            return Math.max(storedTime.clusterMicros() + MAX_EXECUTION_LEAD, countedMicros);
+        }
         long[] arrivalTimes = new long[replicaCount];
         Arrays.setAll(arrivalTimes, peer -> reportedMicrosByPeer[peer] + minRoundTripByPeer[peer] / 2);
-        // Before the offset is set, this replica and its starting peers would only confirm each other's wall clocks.
-        long reportedMicros = phase == Phase.UNSET ? 0 : findMajorityMicros(arrivalTimes);
-        long majorityMicros = Math.max(storedTime.clusterMicros(), reportedMicros);
+        long majorityMicros = Math.max(storedTime.clusterMicros(), findMajorityMicros(arrivalTimes));
         return Math.min(getClusterMicros(), majorityMicros + MAX_EXECUTION_LEAD);
     }
 
@@ -347,6 +352,8 @@ public final class ClusterClock {
     public void adjustOffset() {
         long elapsedMicros = Math.min(monotonicMicros - adjustedAt, Timeouts.CONTACT);
         adjustedAt = monotonicMicros;
+        countedMicros =
+                Math.max(storedTime.clusterMicros(), countedMicros + Math.min(elapsedMicros, MAX_EXECUTION_LEAD) / 2);
         provenMicros = 0;
         long establishedOffset = phase == Phase.ESTABLISHED ? offset : NO_OFFSET;
         samplesByPeer.values().removeIf(sample -> monotonicMicros - sample.takenAt > Timeouts.CONTACT);

@@ -12,7 +12,7 @@
  * <ul>
  *   <li>A start samples all peers, or a majority for 400 ms (2 s in a restart while no peer has an established time).
  *       It takes a peer's established time, up to the supported time, unless that is over 1.8 s after the supported
- *       time or before the stored time. Until then, only the stored time lets instances execute.
+ *       time or before the stored time. Until then, instances execute through the stored time plus half of the time since.
  *   <li>Without such a peer, it takes the proven time, but at least the stored time. If a majority of the wall clocks
  *       is over 1.8 s before that, it takes the latest running time, up to 3 s after it. This time is
  *       <em>provisional</em>, and rises by the same rule, here or at a provisional peer, until a majority of the clocks
