@@ -34,7 +34,8 @@ Every input of those replicas and that client also occurs after a power loss of 
 without state outside the cluster. It needs more than f disks of that epoch to be rolled back or lost.
 
 After growth, that can be within the current f. [Two more rules](learners-epoch-revives.md) cover every such case in which one of the epoch's members is still a member and has an intact disk.
-Otherwise the argument above holds: after growth from one replica to three, one old image of that machine is enough. Two more ideas fail on paper:
+Otherwise the argument above holds: after growth from one replica to three, one old image of that machine is enough.
+`EpochChangeTest.rolledBackFirstReplicaDoesNotServeAloneWithItsOldConfiguration` shows that, and is expected to fail. Two more ideas fail on paper:
 
 - Asking the learners protects only the epoch that names them. The epoch before it would have to name replicas that nobody had planned yet.
 - A counter outside the data directory is the `epoch` in `cluster.toml`, and an image of the machine has both. Only a witness on another machine would differ, and a single replica has none.

@@ -6,6 +6,7 @@ Three documented limits were examined again. The first two stay; the third [is f
 
 A retry of a fast clock's request ID can execute twice. The option applies when the IDs of the coming time have executed and their results were dropped.
 The backup is then the same file whether a given ID has executed or not, so any rule gives both cases one answer: either every ID of that time is expired, which is the default and an outage, or none is.
+`BackupRewinderTest.backupDoesNotShowWhetherAnExpiredRequestHasExecuted` writes both files, and they are equal byte for byte. `retryDoesNotExecuteAgainAlthoughClientsWereTrusted` is expected to fail.
 
 | Idea | Why it fails |
 |---|---|

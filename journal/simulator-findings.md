@@ -203,6 +203,6 @@ Two of the last 3,000 failed `PROGRESS`, and are not traced: in 45045032 and 450
 refused each attempt at once for 4.6 s and more. That makes 5 in 47,000 seeds without `--epochs`, against 1 in 48,000 for 0.4.0, so a regression remains possible.
 
 Seed 45028941 failed `CLUSTER_TIME`, with seven replicas. One had had no majority's confirmation for 1.8 s, and then sampled two clocks that were 3 s slow and two correct ones.
-It took a peer's established time only up to the stored time, as designed, and was thus 1.85 s behind, where the checker allows 1.38. Whether the rule or the bound should change is open; `SweepTest` has the seed.
+It took a peer's established time only up to the stored time, as designed, and was thus 1.85 s behind, where the checker allows 1.38. [The rule has changed since](slow-clock-sets-running-time-back.md).
 
 A seed with both options takes about 0.5 s of one core. Its profile is flat: 30% is the core's timers, and no method has over 2%, so the simulator was not optimized.

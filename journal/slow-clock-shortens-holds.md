@@ -11,7 +11,7 @@ its first commands in the past, before it had heard a peer.
 is later. Expiry is still judged by timestamps alone, so a fast clock ends nobody's hold. The rule would change the results of old logs, so their batches carry a flag that turns it off.
 
 **Cost.** A client whose clock is fast holds its seats for up to 10 s longer. One fast clock among three lengthens all holds by its error, unless that exceeds the
-retry window plus 10 s. Envelopes have version 2, with two more bytes per batch. A feed consumer must take the expiry from the result.
+retry window plus 10 s. That cannot be avoided, since two slow clocks give the same readings (`AmbiguousClocksTest.oneFastClockAmongThreeEqualsTwoSlowClocks`). Envelopes have version 2, with two more bytes per batch. A feed consumer must take the expiry from the result.
 
 **Tests.** `SlowClockTest`, `ClockFaultTest.holdAndExtensionLastFromRequestTimeWhileClusterTimeIsBehind`, and for old logs
 `SeatInventoryTest.holdLastsFromLaterRequestTimeUnlessEarlierReleaseLoggedIt` and `EnvelopeCodecTest`.

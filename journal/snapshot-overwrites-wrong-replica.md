@@ -40,5 +40,6 @@ The laggard compares them before it installs a snapshot. It stops if a quorum co
 **Tests.** In `DivergenceTest`, `replicaThatCrashesBeforeTheCheckpointOfItsWrongResultStops`, which had been expected to fail, `replicaThatIsCutOffBeforeTheCheckpointOfItsWrongResultStops` and `replicaKeepsTheStateOfItsLastWrongResultUntilAQuorumDecides`.
 
 **What remains.** A fault that is only in memory ends with a crash, and the replay gives the right result. If the crash directly follows the wrong answer, only the client has seen it,
-so no fix exists short of a sync or a peer's confirmation before each answer. `replicaWhoseFaultInMemoryEndsWithItsCrashStops` is expected to fail.
+so no fix exists short of a sync or a peer's confirmation before each answer. `crashAfterAWrongAnswerLeavesTheSameLogsAndMessagesAsAfterARightOne` runs both histories, and `replicaWhoseFaultInMemoryEndsWithItsCrashStops` is expected to fail.
+A sync would only report the wrong answer afterwards, and was not built.
 Nor are these compared: an instance of which only some commands have executed early, and a retry that was answered from another coordinator's instance.

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of members and version under load, over round trips of 200 ms. The checkers of the sweep apply too. */
 @SuppressWarnings("NullAway.Init") // runScript sets the fields
@@ -377,6 +378,25 @@ class EpochChangeTest {
                     .asString()
                     .contains(expectedNotice);
         });
+    }
+
+    /** Its inputs are those after a power loss of a cluster that never grew, which must serve. */
+    @Test
+    @ExpectedToFail(value = "journal/retired-epochs.md", withExceptions = AssertionError.class)
+    void rolledBackFirstReplicaDoesNotServeAloneWithItsOldConfiguration() {
+        Simulation.Result result = runWithBug(1, EpochBug.NONE, () -> {
+            SimulatedDisk oldDisk = getHost(0).disk.copy();
+            changeEpoch(planMembers(0, 1, 2));
+
+            isolateHosts(0b001, 15 * SECOND);
+            advanceTime(SECOND);
+            restoreDisk(0, oldDisk);
+            advanceTime(10 * SECOND);
+
+            assertThat(submitRequest(0)).isEqualTo(Outcome.NO_QUORUM);
+        });
+
+        assertThat(result.violation()).as(result.describeOutcome()).isNull();
     }
 
     @Test

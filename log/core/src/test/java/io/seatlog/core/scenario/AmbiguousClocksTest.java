@@ -3,6 +3,7 @@ package io.seatlog.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Metric;
+import io.seatlog.core.testing.Request;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -82,6 +83,26 @@ class AmbiguousClocksTest extends ClockScenario {
         checkInvariants();
 
         assertThat(startBesideRunningReplica(-error, 0)).isBetween(-error - MAX_ERROR, -error + MAX_ERROR);
+    }
+
+    /** Holds must last longer by the error beside two slow clocks, so they do beside one fast clock too. */
+    @Test
+    void oneFastClockAmongThreeEqualsTwoSlowClocks() {
+        int[] live = {R0, R1, R2};
+        List<List<Long>> readings = runHistory(
+                _ -> {
+                    setClockOffsets(-ERROR, R0, R1);
+                    restartAfterDowntime(5 * SECOND + ERROR, live);
+                },
+                live);
+        assertExecutionFromSubmission(R0, new Request("retry", cluster.getTime() - 2 * ERROR, 0, KEY));
+        checkInvariants();
+
+        Consumer<int[]> fastHistory = _ -> {
+            setClockOffsets(ERROR, R2);
+            restartAfterDowntime(5 * SECOND, live);
+        };
+        assertThat(runHistory(fastHistory, live)).isEqualTo(readings);
     }
 
     /** Here the later time must win, or no three replicas could serve after a downtime. */

@@ -1,5 +1,6 @@
 package io.seatlog.core.scenario;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.seatlog.command.LogStatus.State.DISPUTED;
 import static io.seatlog.command.LogStatus.State.DIVERGED;
 import static io.seatlog.command.LogStatus.State.SERVING;
@@ -246,6 +247,38 @@ class DivergenceTest extends DivergenceScenario {
         getReplica(R4).startProcess();
 
         runUntil(() -> getReplica(R4).getState() == DIVERGED);
+    }
+
+    /** So nothing can report the wrong answer, unless each answer waits for a sync or a peer. */
+    @Test
+    void crashAfterAWrongAnswerLeavesTheSameLogsAndMessagesAsAfterARightOne() {
+        List<String> traces = new ArrayList<>();
+        for (boolean isCorrupted : List.of(false, true)) {
+            startCluster(new Settings().setClusterVersion(Epoch.SECOND_CLUSTER_VERSION));
+            corruptKey(isCorrupted ? new int[] {R4} : new int[0]);
+            runUntil(submitRequest(R4, createRequest("x", CORRUPTED_KEY))::isAcknowledged);
+            assertThat(getReplica(R4).stateMachine.listNames(CORRUPTED_KEY)).hasSize(isCorrupted ? 2 : 1);
+            crashReplicas(R4);
+            traces.add(cluster.sentPackets + " " + getReplica(R4).log);
+        }
+
+        assertThat(traces.getFirst()).isEqualTo(traces.getLast());
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/final-snapshot-omits-difference.md", withExceptions = AssertionError.class)
+    void divergedReplicaThatCrashesBeforeItsFinalSaveKeepsTheDifference() {
+        startCluster();
+        getReplica(R4).isSnapshotSaveStalled = true;
+        corruptResult(R4);
+        checkState(
+                cluster.runUntil(() -> getReplica(R4).getState() == DIVERGED, PROGRESS_TIMEOUT, _ -> false),
+                "R4 has not diverged");
+
+        getReplica(R4).startProcess();
+        runFor(SECOND);
+
+        assertThat(getReplica(R4).stateMachine.listNames(CORRUPTED_KEY)).contains("corruption");
     }
 
     @Test

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupRewinderTest {
     private static final int SEAT = 5;
@@ -150,6 +151,45 @@ class BackupRewinderTest {
             assertThat(applyCommand(refundId, REFUND, backupTime)).isEqualTo(DUPLICATE);
             assertThat(inventory.getStoredSeat(SEAT).state()).isEqualTo(SeatState.SOLD);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/rewind-and-old-logs-need-an-operator.md", withExceptions = AssertionError.class)
+    void retryDoesNotExecuteAgainAlthoughClientsWereTrusted() throws IOException {
+        UUID refundId = refundWhileTimeIsAhead(true);
+
+        rewindAndRestore(writeBackup(NOW.plusSeconds(200)), NOW, true);
+
+        assertThat(applyCommand(refundId, REFUND, NOW.plusSeconds(30))).isEqualTo(REQUEST_EXPIRED);
+    }
+
+    /** So no rewind can both refuse the retry and serve new requests of that time. */
+    @Test
+    void backupDoesNotShowWhetherAnExpiredRequestHasExecuted() throws IOException {
+        List<byte[]> emptyState = applier.captureSnapshot();
+        List<byte[]> files = new ArrayList<>();
+        for (boolean isRefundSent : List.of(true, false)) {
+            applier.restoreSnapshot(emptyState);
+            refundWhileTimeIsAhead(isRefundSent);
+            files.add(Files.readAllBytes(writeBackup(NOW.plusSeconds(200))));
+        }
+
+        assertThat(files.getFirst()).isEqualTo(files.getLast());
+    }
+
+    /** Sends other requests for 2 minutes, and returns the ID of a refund after 30 s. The seat ends up sold. */
+    private UUID refundWhileTimeIsAhead(boolean isRefundSent) {
+        Instant refundTime = NOW.plusSeconds(30);
+        UUID refundId = createRequestId(refundTime);
+        for (Instant time = NOW; time.isBefore(NOW.plusSeconds(120)); time = time.plusMillis(100)) {
+            applyCommand(createRequestId(time), READ, time);
+            if (time.equals(refundTime)) {
+                buySeat(time);
+                applyCommand(isRefundSent ? refundId : createRequestId(time), REFUND, time);
+                buySeat(time);
+            }
+        }
+        return refundId;
     }
 
     private void buySeat(Instant time) {
