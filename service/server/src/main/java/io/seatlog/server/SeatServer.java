@@ -33,6 +33,7 @@ import io.seatlog.server.membership.ServerEpochSupport;
 import io.seatlog.server.memory.AccountedLog;
 import io.seatlog.server.memory.HeapShares;
 import io.seatlog.server.memory.MemoryAccount;
+import io.seatlog.server.memory.TableQuota;
 import io.seatlog.server.metrics.TimingService;
 import io.seatlog.server.warmup.Warmup;
 import io.seatlog.storage.WrongOwnerException;
@@ -264,8 +265,18 @@ public final class SeatServer implements AutoCloseable {
                     security,
                     config.clusterId());
             var warmup = new Warmup(replica, config, dataDirectory, SeatServer::startNewServer);
+            var tableQuota = new TableQuota(
+                    () -> replica.getStatus().metrics(),
+                    inventory::getExcessBytes,
+                    () -> replica.getEpoch().members().size(),
+                    config.getRetryWindow(),
+                    System::nanoTime);
             var log = new AccountedLog(
-                    readSide.guardLog(warmup.getGatedLog()), replica::findResults, inventory.getCatalog(), memory);
+                    readSide.guardLog(warmup.getGatedLog()),
+                    replica::findResults,
+                    inventory.getCatalog(),
+                    memory,
+                    tableQuota);
             FrontEnd frontEnd = FrontEnd.start(log, options, routes);
             warmup.start(replica::announceWarm);
             return new SeatServer(replica, members, warmup, frontEnd, readSide, memory, log);

@@ -35,6 +35,9 @@ final class CartCells {
     final CellPool cells;
     final CellPool extensions;
 
+    /** For {@link LargeCarts}. It never becomes false again. */
+    volatile boolean hasStoredLargeCart;
+
     /** The free slots of one thread. */
     record FreeSlots(LongStack cells, LongStack extensions) {
         FreeSlots() {
@@ -196,6 +199,9 @@ final class CartCells {
 
     /** Writes the items after the first, backwards, and returns the first extension's slot. */
     private int writeExtensions(Cart cart, FreeSlots freeSlots) {
+        if (cart.itemCount >= LargeCarts.MIN_ITEMS && !hasStoredLargeCart) {
+            hasStoredLargeCart = true;
+        }
         int next = 0;
         for (int cellIndex = countExtensions(cart.itemCount) - 1; cellIndex >= 0; cellIndex--) {
             int index = 1 + cellIndex * EXTENSION_ITEMS;
@@ -239,6 +245,10 @@ final class CartCells {
 
     long peekOwner(int slot) {
         return cells.peekWord(slot, OWNER);
+    }
+
+    int peekItemCount(int slot) {
+        return getItemCount(cells.peekWord(slot, STATUS));
     }
 
     long loadCell(int slot) {

@@ -316,6 +316,11 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         return GrowthBounds.computeMaxBytes(tables.events, operation, command);
     }
 
+    /** Returns about how many items {@code command} handles if its cart is large, and otherwise 0. Any thread may call this, and it does not block. */
+    public int estimateLargeCartItems(CatalogOperation operation, Command command) {
+        return LargeCarts.estimateItems(tables.carts.store, operation, command);
+    }
+
     public synchronized Totals getTotals() {
         return new Totals(
                 tables.reservations.getCapacity(),

@@ -57,7 +57,7 @@ final class GrowthBounds {
     }
 
     /** Creates no objects, since almost half of all commands are holds. */
-    private static int readItemCount(ByteReader hold) {
+    static int readItemCount(ByteReader hold) {
         // The operation, the cart, the owner, the TTL, the channel and notAfterMs precede the items.
         hold.skipBytes(1);
         hold.readVarint();

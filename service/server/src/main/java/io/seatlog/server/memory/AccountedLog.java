@@ -13,25 +13,34 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.seats.SeatOperation;
+import io.seatlog.seats.SeatPayload;
 import io.seatlog.server.catalog.ExchangeRetries;
 import io.seatlog.server.memory.MemoryAccount.Reservation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Submits only the commands whose memory it has reserved in a {@link MemoryAccount}, and whose work in a {@link BlockLimiter}. */
+/** Submits only the commands whose memory it has reserved in a {@link MemoryAccount}, and whose work in a {@link WorkLimiter}. */
 public final class AccountedLog implements CommandLog {
     /** The log's own reserve per command covers the results of commands on events, so no flood of carts delays an archive. */
     private static final int MAX_UNRESERVED_RESULT_BYTES =
             ResultCodec.computeMaxResultBytes(CatalogOperation.ARCHIVE_EVENT, 0);
+
+    /** Each has a large result only once per cart, so it needs no {@link TableQuota}. */
+    private static final Set<CatalogOperation> ENDING_OPERATIONS =
+            EnumSet.of(CatalogOperation.PURCHASE, CatalogOperation.RELEASE, CatalogOperation.REFUND);
 
     private static final ThreadLocal<BatchReader> READERS = ThreadLocal.withInitial(BatchReader::new);
 
@@ -42,7 +51,9 @@ public final class AccountedLog implements CommandLog {
     private final Function<Batch, CompletableFuture<Results>> findResults;
     private final Catalog catalog;
     private final MemoryAccount account;
-    private final BlockLimiter blockLimiter = new BlockLimiter();
+    private final TableQuota tableQuota;
+    private final WorkLimiter blockLimiter = new WorkLimiter(WorkLimiter.MAX_BLOCK_WORK);
+    private final WorkLimiter cartLimiter = new WorkLimiter(WorkLimiter.MAX_CART_WORK);
     private final Queue<UnsettledGrowth> unsettledGrowth = new ConcurrentLinkedQueue<>();
 
     /** @param findResults see {@link io.seatlog.replica.Replica#findResults} */
@@ -50,11 +61,13 @@ public final class AccountedLog implements CommandLog {
             CommandLog log,
             Function<Batch, CompletableFuture<Results>> findResults,
             Catalog catalog,
-            MemoryAccount account) {
+            MemoryAccount account,
+            TableQuota tableQuota) {
         this.log = log;
         this.findResults = findResults;
         this.catalog = catalog;
         this.account = account;
+        this.tableQuota = tableQuota;
     }
 
     @Override
@@ -73,21 +86,25 @@ public final class AccountedLog implements CommandLog {
         while (firstIndex < commands.commandCount() && !CommandCodec.isCatalogCommand(reader.moveTo(firstIndex))) {
             firstIndex++;
         }
-        if (firstIndex == commands.commandCount()) {
+        boolean needsQuota = tableQuota.isLimiting();
+        if (firstIndex == commands.commandCount() && !needsQuota) {
             forwardCommands(commands, listener, isRetry);
             return;
         }
         releaseSettledGrowth();
-        var blocks = new BlockReservation();
-        Reservation reservation = reserveMemory(reader, isRetry, blocks);
+        var work = new WorkReservation(needsQuota);
+        Reservation reservation = reserveMemory(reader, isRetry, work);
         var target = new ReleasingListener(
-                reservation,
-                blocks.work,
-                commands.commandCount(),
-                new ExchangeRetries(commands, findResults, listener));
+                reservation, work, commands.commandCount(), new ExchangeRetries(commands, findResults, listener));
         BitSet refused = reservation.refusedIndexes();
-        refused.or(blocks.refusedIndexes);
+        refused.or(work.refusedIndexes);
         BitSet oversized = reservation.oversizedIndexes();
+        if (needsQuota) {
+            BitSet excluded = work.quotaIndexes;
+            excluded.or(refused);
+            excluded.or(oversized);
+            tableQuota.recordOtherCommands(commands.commandCount() - excluded.cardinality());
+        }
         if (refused.isEmpty() && oversized.isEmpty()) {
             forwardCommands(commands, target, isRetry);
             return;
@@ -129,17 +146,17 @@ public final class AccountedLog implements CommandLog {
         }
     }
 
-    private Reservation reserveMemory(BatchReader reader, boolean isRetry, BlockReservation blocks) {
+    private Reservation reserveMemory(BatchReader reader, boolean isRetry, WorkReservation work) {
         long[] growthBytes = new long[reader.getBatch().commandCount()];
         int[] resultBytes = new int[growthBytes.length];
         for (int index = 0; index < growthBytes.length; index++) {
             CatalogOperation operation = CommandCodec.findOperation(reader.moveTo(index));
-            boolean isBlock = operation == CatalogOperation.BLOCK || operation == CatalogOperation.UNBLOCK;
-            if (operation != null && (!isBlock || blocks.tryAddCommand(index, reader))) {
+            if (work.tryAddCommand(index, operation, reader) && operation != null) {
                 int maxBytes = ResultCodec.computeMaxResultBytes(
                         operation, reader.readPayload().getRemaining());
                 resultBytes[index] = maxBytes > MAX_UNRESERVED_RESULT_BYTES ? maxBytes : 0;
-                growthBytes[index] = catalog.computeMaxGrowthBytes(operation, reader);
+                growthBytes[index] =
+                        tableQuota.hasExpired(reader) ? 0 : catalog.computeMaxGrowthBytes(operation, reader);
             }
         }
         return account.reserveMemory(growthBytes, resultBytes, isRetry);
@@ -172,28 +189,77 @@ public final class AccountedLog implements CommandLog {
         }
     }
 
-    private final class BlockReservation {
+    /** What one batch takes of the limiters and of the table's quota. */
+    private final class WorkReservation {
         final BitSet refusedIndexes = new BitSet(0);
-        long work;
+        final BitSet quotaIndexes = new BitSet(0);
+        private final boolean needsQuota;
+        private long blockWork;
+        private long cartWork;
 
-        boolean tryAddCommand(int index, Command command) {
-            long commandWork = BlockLimiter.computeWork(command);
-            boolean isReserved = blockLimiter.tryReserveWork(commandWork);
-            work += isReserved ? commandWork : 0;
-            refusedIndexes.set(index, !isReserved);
+        WorkReservation(boolean needsQuota) {
+            this.needsQuota = needsQuota;
+        }
+
+        /** @param operation null for numbered seats */
+        boolean tryAddCommand(int index, @Nullable CatalogOperation operation, Command command) {
+            boolean isReserved = switch (operation) {
+                case null -> !needsQuota || !isSeatRead(command) || tryTakeQuota(index, 0);
+                case BLOCK, UNBLOCK -> tryAddBlock(WorkLimiter.computeBlockWork(command));
+                default -> tryAddItems(index, operation, catalog.estimateLargeCartItems(operation, command));
+            };
+            if (!isReserved) {
+                refusedIndexes.set(index);
+            }
             return isReserved;
+        }
+
+        private static boolean isSeatRead(Command command) {
+            var payload = new SeatPayload();
+            return payload.decode(command.readPayload()) && payload.getOperation() == SeatOperation.READ;
+        }
+
+        private boolean tryAddBlock(long work) {
+            boolean isReserved = blockLimiter.tryReserveWork(work);
+            blockWork += isReserved ? work : 0;
+            return isReserved;
+        }
+
+        private boolean tryAddItems(int index, CatalogOperation operation, int itemCount) {
+            if (itemCount > 0 && !cartLimiter.tryReserveWork(itemCount)) {
+                return false;
+            }
+            boolean hasQuota = !needsQuota
+                    || !(operation.isRead() || (itemCount > 0 && !ENDING_OPERATIONS.contains(operation)))
+                    || tryTakeQuota(index, itemCount);
+            if (hasQuota) {
+                cartWork += itemCount;
+            } else {
+                cartLimiter.releaseWork(itemCount);
+            }
+            return hasQuota;
+        }
+
+        private boolean tryTakeQuota(int index, int itemCount) {
+            quotaIndexes.set(index);
+            return tableQuota.tryReserveResult(itemCount);
+        }
+
+        void releaseWork() {
+            blockLimiter.releaseWork(blockWork);
+            cartLimiter.releaseWork(cartWork);
         }
     }
 
     private final class ReleasingListener implements Consumer<Results> {
         private final Reservation reservation;
-        private final long blockWork;
+        private final WorkReservation work;
         private final Consumer<Results> listener;
         private int unansweredCount;
         private boolean hasUnknownOutcome;
 
-        ReleasingListener(Reservation reservation, long blockWork, int commandCount, Consumer<Results> listener) {
-            this.blockWork = blockWork;
+        ReleasingListener(Reservation reservation, WorkReservation work, int commandCount, Consumer<Results> listener) {
+            this.work = work;
             this.reservation = reservation;
             this.listener = listener;
             unansweredCount = commandCount;
@@ -211,9 +277,7 @@ public final class AccountedLog implements CommandLog {
         }
 
         private void releaseReservation() {
-            if (blockWork > 0) {
-                blockLimiter.releaseWork(blockWork);
-            }
+            work.releaseWork();
             account.releaseMemory(hasUnknownOutcome ? 0 : reservation.growthBytes(), reservation.resultBytes());
             if (hasUnknownOutcome && reservation.growthBytes() > 0) {
                 Map<Metric, Long> metrics = log.getStatus().metrics();

@@ -9,6 +9,7 @@ import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.ArchiveEvent;
 import io.seatlog.catalog.CatalogCommand.Block;
 import io.seatlog.catalog.CatalogCommand.CreateEvent;
+import io.seatlog.catalog.CatalogCommand.Extend;
 import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogCommand.Purchase;
 import io.seatlog.catalog.CatalogCommand.ReadCart;
@@ -28,6 +29,9 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.ResultsBuilder;
+import io.seatlog.seats.SeatCommands;
+import io.seatlog.seats.SeatOperation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -41,14 +45,17 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class AccountedLogTest {
     private static final long LIMIT_BYTES = 4 << 20;
+    private static final Duration RETRY_WINDOW = Duration.ofSeconds(60);
     private static final long EVENT = Long.MAX_VALUE;
     private static final List<Long> EVENTS = List.of(EVENT);
 
+    private long nowMicros = 1_800_000_000_000_000L;
     private final Inventory inventory = new Inventory(1, 10_000);
     private final DeferredLog log = new DeferredLog();
     private final MemoryAccount account =
@@ -57,9 +64,15 @@ class AccountedLogTest {
             log,
             _ -> CompletableFuture.completedFuture(new ResultsBuilder().buildResults()),
             inventory.getCatalog(),
-            account);
+            account,
+            new TableQuota(
+                    () -> log.getStatus().metrics(),
+                    inventory::getExcessBytes,
+                    () -> 1,
+                    RETRY_WINDOW,
+                    () -> nowMicros * 1000));
     private boolean isRetry;
-    private long nowMicros = 1_800_000_000_000_000L;
+    private long requestAgeMillis;
 
     @AfterEach
     void closeAccount() {
@@ -81,6 +94,7 @@ class AccountedLogTest {
     private final class DeferredLog implements CommandLog {
         private final List<Runnable> executions = new ArrayList<>();
         private long resultBytes;
+        private long tableBytes;
         private boolean timesOut;
 
         @Override
@@ -117,7 +131,7 @@ class AccountedLogTest {
                             Metric.DEDUPLICATION_LIMIT_BYTES,
                             LIMIT_BYTES,
                             Metric.DEDUPLICATION_BYTES,
-                            inventory.getExcessBytes(),
+                            inventory.getExcessBytes() + tableBytes,
                             Metric.EXECUTED_WATERMARK_MICROS,
                             nowMicros));
         }
@@ -130,11 +144,16 @@ class AccountedLogTest {
         for (CatalogCommand command : commands) {
             CatalogKeys keys = new CatalogKeys().load(command);
             CommandCodec.writePayload(payload, command);
-            builder.addCommand(0, 0, keys.getArray(), keys.getCount(), payload);
+            builder.addCommand(
+                    (nowMicros / 1000 - requestAgeMillis) << 16, 0, keys.getArray(), keys.getCount(), payload);
         }
-        var outcomes = new Outcome[commands.length];
+        return submitBatch(builder.build());
+    }
+
+    private List<Outcome> submitBatch(Batch batch) {
+        var outcomes = new Outcome[batch.commandCount()];
         BiConsumer<Batch, Consumer<Results>> submit = isRetry ? gate::submitRetries : gate::submit;
-        submit.accept(builder.build(), results -> {
+        submit.accept(batch, results -> {
             for (int entry = 0; entry < results.getCount(); entry++) {
                 outcomes[results.getCommandIndex(entry)] = results.getOutcome(entry);
             }
@@ -167,6 +186,80 @@ class AccountedLogTest {
         log.executeBatches();
         assertThat(log.resultBytes).isBetween(LIMIT_BYTES / 8, LIMIT_BYTES);
         assertThat(executeCommands(new ReadCart(1, 1, EVENTS))).containsExactly(EXECUTED);
+    }
+
+    private long countExecuted(int count, CatalogCommand command) {
+        return Collections.frequency(
+                executeCommands(Collections.nCopies(count, command).toArray(CatalogCommand[]::new)), EXECUTED);
+    }
+
+    @Test
+    void commandsOnLargeCartsInFlightAreChargedByTheirItems() {
+        executeCommands(
+                new CreateEvent(EVENT, List.of(Section.createSeated(1_000, 10))),
+                createHold(1, 256),
+                createHold(2, 16));
+
+        assertThat(countExecuted(300, new ReadCart(2, 1, EVENTS))).isEqualTo(300);
+        assertThat(countExecuted(300, new Purchase(1, 1, EVENTS, 0))).isEqualTo(WorkLimiter.MAX_CART_WORK / 256);
+
+        submitCommands(Collections.nCopies(300, new ReadCart(1, 1, EVENTS)).toArray(ReadCart[]::new));
+        assertThat(executeCommands(createHold(3, 17), createHold(4, 16))).containsExactly(OVERLOADED, EXECUTED);
+        assertThat(executeCommands(createHold(3, 17))).containsExactly(EXECUTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFloodOfLargeResultsLeavesRoomInTheTable(boolean isRead) {
+        executeCommands(new CreateEvent(EVENT, List.of(Section.createSeated(1_000, 10))), createHold(1, 256));
+        CatalogCommand command = isRead ? new ReadCart(1, 1, EVENTS) : new Extend(1, 1, EVENTS, 0, 1_000_000);
+        // With the long ID of this event, that is more than the quota assumes.
+        int entryBytes = 3_400;
+
+        for (int step = 0; step < 600; step++) {
+            nowMicros += 100_000;
+            log.tableBytes += entryBytes * countExecuted(50, command);
+        }
+
+        assertThat(log.tableBytes).isBetween(LIMIT_BYTES * 3 / 4, LIMIT_BYTES * 15 / 16);
+        countExecuted(50, command);
+        assertThat(executeCommands(command, createHold(2, 16), new Purchase(1, 1, EVENTS, 0)))
+                .containsExactly(OVERLOADED, EXECUTED, EXECUTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "5, false"})
+    void aNearlyFullTableAdmitsOneReadOfNumberedSeatsPerFourWrites(int readInterval, boolean isAnyRefused) {
+        var builder = new BatchBuilder();
+        var payload = new ByteWriter(16);
+        for (int index = 1; index <= 1_000; index++) {
+            SeatCommands.writePayload(
+                    payload, index % readInterval == 0 ? SeatOperation.READ : SeatOperation.HOLD, 1, 1);
+            builder.addCommand(0, 0, new long[] {0}, 1, payload);
+        }
+        Batch batch = builder.build();
+        assertThat(submitBatch(batch)).doesNotContain(OVERLOADED);
+
+        log.tableBytes = LIMIT_BYTES * 9 / 10;
+        nowMicros += 100_000;
+        for (int round = 0; round < 20; round++) {
+            submitBatch(batch);
+        }
+        List<Outcome> outcomes = submitBatch(batch);
+        log.executeBatches();
+
+        assertThat(outcomes.get(998)).isEqualTo(EXECUTED);
+        assertThat(outcomes.contains(OVERLOADED)).isEqualTo(isAnyRefused);
+    }
+
+    @Test
+    void anExpiredRequestIdReachesTheLogWhateverItsCommandWouldAllocate() {
+        var oversized = new CreateEvent(1, Collections.nCopies(10, Section.createSeated(1_000_000, 2)));
+
+        requestAgeMillis = RETRY_WINDOW.toMillis();
+        assertThat(submitCommands(oversized)).containsExactly(OVERLOADED);
+        requestAgeMillis++;
+        assertThat(executeCommands(oversized)).containsExactly(EXECUTED);
     }
 
     private static Block createBlock(int channel) {
@@ -205,7 +298,7 @@ class AccountedLogTest {
         List<Outcome> outcomes =
                 submitCommands(Collections.nCopies(1_000, large).toArray(Block[]::new));
         assertThat(executeCommands(large, createHold(1, 1))).containsExactly(OVERLOADED, EXECUTED);
-        assertThat(Collections.frequency(outcomes, EXECUTED)).isEqualTo(BlockLimiter.MAX_WORK / 1_000_000);
+        assertThat(Collections.frequency(outcomes, EXECUTED)).isEqualTo(WorkLimiter.MAX_BLOCK_WORK / 1_000_000);
         assertThat(executeCommands(large)).containsExactly(EXECUTED);
     }
 
