@@ -1,7 +1,9 @@
 package io.seatlog.cli;
 
+import io.seatlog.catalog.state.IdHashes;
 import io.seatlog.server.metrics.BuildInfo;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -75,6 +77,7 @@ public final class SeatlogCommand {
             HangupSignal.ignoreSignal();
             AsyncErrorStream.installStream();
             ProcessSupervision.haltOnUncaughtException();
+            IdHashes.setSeed(new SecureRandom().nextLong());
         }
         StandardOutput output = StandardOutput.installStream();
         CommandLine commandLine = createCommandLine(arguments);

@@ -1,7 +1,6 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
-import io.seatlog.catalog.CatalogKeys;
 
 /**
  * Returns the memory of deleted carts to the heap, where events, channels and tables can use it. It moves the carts out of the last pages
@@ -84,7 +83,7 @@ final class CartCompactor {
     }
 
     private void moveRestoredCart() {
-        int hash = CatalogKeys.hashId(cart.cartId);
+        int hash = IdHashes.hashId(cart.cartId);
         store.cartsById.removeEntry(hash, cart.slot);
         store.cells.freeCart(cart.slot, store.freeSlots);
         store.cells.insertCart(cart, store.freeSlots);

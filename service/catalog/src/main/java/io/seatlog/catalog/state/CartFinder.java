@@ -1,7 +1,5 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CatalogKeys;
-
 /**
  * Finds the cart that a command means. The rule gives the same answer before and after a cleanup has dropped a cart, although
  * the command need not have the key of any of that cart's events.
@@ -36,7 +34,7 @@ final class CartFinder {
         int bestSlot = 0;
         int bestRank = INVISIBLE;
         boolean isTied = false;
-        int hash = CatalogKeys.hashId(cartId);
+        int hash = IdHashes.hashId(cartId);
         for (long match = 0; (match = store.cartsById.findMatch(hash, match)) != 0; ) {
             int slot = CartIndex.getSlot(match);
             store.loadCart(slot, cart);

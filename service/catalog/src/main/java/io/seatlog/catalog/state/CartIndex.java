@@ -1,6 +1,5 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CatalogKeys;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
@@ -91,7 +90,7 @@ final class CartIndex {
 
     /** Returns the slot of the only cart with this ID, whose cell the caller must verify; 0 if there is none, or -1 if there are several. */
     int findOnlyCart(long cartId, CartCells cells) {
-        int hash = CatalogKeys.hashId(cartId);
+        int hash = IdHashes.hashId(cartId);
         long[] segment = segments[getSegmentIndex(hash)];
         int mask = segment.length - 2;
         int foundSlot = 0;

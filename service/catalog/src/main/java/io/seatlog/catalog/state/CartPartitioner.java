@@ -76,7 +76,7 @@ final class CartPartitioner {
     }
 
     private void addOwner(OwnerIndex index, LongList[] partitions) {
-        int ownerHash = CatalogKeys.hashId(cart.owner);
+        int ownerHash = IdHashes.hashId(cart.owner);
         addValue(partitions, index.getPageIndex(ownerHash), CartIndex.createEntry(ownerHash, cart.slot));
     }
 

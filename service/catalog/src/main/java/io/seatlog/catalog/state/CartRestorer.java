@@ -39,7 +39,7 @@ final class CartRestorer {
             while (count < WINDOW_SIZE && block.getRemaining() > 0) {
                 int header = block.readByte();
                 long cartId = block.readVarint();
-                hashes[count] = CatalogKeys.hashId(cartId);
+                hashes[count] = IdHashes.hashId(cartId);
                 if (isPartitionNeeded.test(hashes[count] & (partitionCount - 1))) {
                     carts[count].cartId = cartId;
                     firstEventIds[count] = CartRecords.readRecord(block, header, carts[count], events);

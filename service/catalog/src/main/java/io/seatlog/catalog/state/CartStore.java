@@ -1,7 +1,6 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
-import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.state.CartCells.FreeSlots;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +83,7 @@ final class CartStore {
     void storeCart(Cart cart, FreeSlots slots) {
         if (cart.slot == 0) {
             cells.insertCart(cart, slots);
-            cartsById.addEntry(CatalogKeys.hashId(cart.cartId), cart.slot);
+            cartsById.addEntry(IdHashes.hashId(cart.cartId), cart.slot);
             addToOwner(cart);
         } else {
             moveBetweenOwners(cart);
@@ -120,7 +119,7 @@ final class CartStore {
 
     /** Removes a cart that was just loaded. */
     void removeCart(Cart cart, FreeSlots slots) {
-        cartsById.removeEntry(CatalogKeys.hashId(cart.cartId), cart.slot);
+        cartsById.removeEntry(IdHashes.hashId(cart.cartId), cart.slot);
         OwnerIndex index = getOwnerIndex(cart.state);
         if (index != null) {
             index.removeCart(cart.owner, cart.cartId, cart.slot);

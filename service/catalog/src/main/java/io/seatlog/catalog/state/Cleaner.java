@@ -1,7 +1,6 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
-import io.seatlog.catalog.CatalogKeys;
 import java.util.List;
 
 /**
@@ -152,7 +151,7 @@ final class Cleaner {
     private void removeQueuedCart(int slot, long watermarkMs) {
         // An expiry knows only the deadline, and notAfterMs can keep the cart for longer.
         if (!removeIfInvisible(slot, watermarkMs) && cart.getState(watermarkMs) == CartState.EXPIRED) {
-            queues.getFirst().addEntry(CatalogKeys.hashId(cart.cartId), 0, cart.getUnsoldVisibleUntilMs());
+            queues.getFirst().addEntry(IdHashes.hashId(cart.cartId), 0, cart.getUnsoldVisibleUntilMs());
         }
     }
 

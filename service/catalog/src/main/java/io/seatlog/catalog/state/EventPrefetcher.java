@@ -1,7 +1,5 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CatalogKeys;
-
 /** Prefetches events and the part of their seats that commands will use, one level of references at a time. */
 final class EventPrefetcher {
     static final int CAPACITY = 2 * Prefetching.WINDOW_SIZE;
@@ -68,7 +66,7 @@ final class EventPrefetcher {
             }
         }
         long sum = loadHeaders(slots, referenceCount);
-        int cartHash = CatalogKeys.hashId(request.getCartId());
+        int cartHash = IdHashes.hashId(request.getCartId());
         for (int item = request.getItemStart(); item < referenceCount; item++) {
             int offset = estimateOffset(slots[item], request.getSection(item), request.getFirstSeat(item));
             sum += HoldPartitions.loadEntry(table.peekEvent(slots[item]), offset, cartHash)
@@ -79,7 +77,7 @@ final class EventPrefetcher {
 
     /** Needs the headers of the cart's events. */
     void prefetchItems(Cart cart, boolean isSale) {
-        int cartHash = CatalogKeys.hashId(cart.cartId);
+        int cartHash = IdHashes.hashId(cart.cartId);
         long sum = 0;
         for (int index = 0; index < cart.itemCount; index++) {
             long item = cart.items[index];

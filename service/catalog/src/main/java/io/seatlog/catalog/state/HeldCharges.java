@@ -82,7 +82,7 @@ final class HeldCharges {
 
     /** Includes the expired holds that were not credited yet. */
     long countSeats(long owner, int groupSlot) {
-        return store.heldByOwner.getRoot(CatalogKeys.hashId(owner)) == 0 ? 0 : countStoredSeats(owner, groupSlot);
+        return store.heldByOwner.getRoot(IdHashes.hashId(owner)) == 0 ? 0 : countStoredSeats(owner, groupSlot);
     }
 
     private long countStoredSeats(long owner, int groupSlot) {

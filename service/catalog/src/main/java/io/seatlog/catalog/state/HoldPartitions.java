@@ -31,7 +31,7 @@ final class HoldPartitions {
         }
         EventLayout layout = event.getSeats().layout;
         int section = layout.findSection(offset);
-        // All general admission of a section has its first offset. The table uses the low bits of the hash.
+        // All general admission of a section has its first offset.
         return layout.isGeneral(section)
                 ? (layout.getStart(section)
                                 + (int) (((long) hash * layout.getCapacity(section)) >>> CatalogKeys.ID_HASH_BITS))

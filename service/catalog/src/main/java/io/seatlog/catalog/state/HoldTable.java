@@ -1,6 +1,5 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.ReadBudget;
 import java.util.Arrays;
 
@@ -65,7 +64,7 @@ final class HoldTable {
      * @param runIndex among the cart's runs in this event
      */
     static long createKey(long cartId, long run, int runIndex) {
-        long hash = (CatalogKeys.hashId(cartId) + runIndex * 0x9E3779B9L) & HASH_MASK;
+        long hash = (IdHashes.hashId(cartId) + runIndex * 0x9E3779B9L) & HASH_MASK;
         return hash << HASH_SHIFT | (long) PackedItem.getOffset(run) << COUNT_BITS | PackedItem.getCount(run);
     }
 
@@ -95,13 +94,18 @@ final class HoldTable {
         return (value & IS_FIRST_RUN) != 0;
     }
 
+    /** Mixes the seeded bits of {@code hash} into the low ones. */
+    private static int computeHome(int hash) {
+        return (int) ((hash * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
+    }
+
     /** A damaged entry equals no encoded one, so only a failed search verifies any. */
     private static int findEntry(long[] table, long key, long value) {
         int mask = getCapacity(table) - 1;
         int treeEnd = getTreeEnd(table);
         long encodedKey = Parity.encodeLong(key);
         long encodedValue = Parity.encodeLong(value);
-        for (int position = getHash(key) & mask; ; position = (position + 1) & mask) {
+        for (int position = computeHome(getHash(key)) & mask; ; position = (position + 1) & mask) {
             long storedKey = table[treeEnd + 2 * position];
             if (storedKey == encodedKey && table[treeEnd + 2 * position + 1] == encodedValue) {
                 return position;
@@ -165,7 +169,7 @@ final class HoldTable {
     private static void insertEntry(long[] table, long key, long value) {
         int mask = getCapacity(table) - 1;
         int treeEnd = getTreeEnd(table);
-        int position = getHash(key) & mask;
+        int position = computeHome(getHash(key)) & mask;
         while (Parity.getLong(table, treeEnd + 2 * position) != 0) {
             position = (position + 1) & mask;
         }
@@ -194,7 +198,7 @@ final class HoldTable {
         int gap = findEntry(table, key, value);
         for (int next = (gap + 1) & mask; table[treeEnd + 2 * next] != 0; next = (next + 1) & mask) {
             long nextKey = Parity.getLong(table, treeEnd + 2 * next);
-            if (((next - getHash(nextKey)) & mask) >= ((next - gap) & mask)) {
+            if (((next - computeHome(getHash(nextKey))) & mask) >= ((next - gap) & mask)) {
                 setEntry(table, gap, nextKey, Parity.getLong(table, treeEnd + 2 * next + 1));
                 gap = next;
             }
@@ -311,7 +315,7 @@ final class HoldTable {
         }
         int entryWords = Integer.highestOneBit(table.length);
         int treeEnd = table.length - entryWords;
-        int index = (2 * cartHash) & (entryWords - 1);
+        int index = (2 * computeHome(cartHash)) & (entryWords - 1);
         return table[(treeEnd >>> 1) + (index >>> (BLOCK_SHIFT + 1))]
                 + table[treeEnd + index]
                 + table[treeEnd + ((index + 4) & (entryWords - 1))];

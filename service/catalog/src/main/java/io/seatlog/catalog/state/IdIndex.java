@@ -1,7 +1,5 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CatalogKeys;
-
 /**
  * A map from positive IDs to positive slots, with parity bits and without removal. While one thread adds, a lookup by another may
  * miss an entry, but returns no wrong slot.
@@ -44,7 +42,7 @@ final class IdIndex {
     }
 
     private static int computeHome(long[] table, long id) {
-        return (2 * CatalogKeys.hashId(id)) & (table.length - 1);
+        return (2 * IdHashes.hashWithSeed(id)) & (table.length - 1);
     }
 
     private static int findPosition(long[] table, long id) {

@@ -1,7 +1,6 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CatalogCommand.Exchange;
-import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.command.Command;
@@ -50,7 +49,7 @@ final class LargeCarts {
             return 0;
         }
         long cartId = CommandCodec.readSubjectId(command);
-        int hash = CatalogKeys.hashId(cartId);
+        int hash = IdHashes.hashId(cartId);
         for (long match = 0; (match = store.cartsById.findMatch(hash, match)) != 0; ) {
             if (store.cells.peekCartId(CartIndex.getSlot(match)) == cartId) {
                 return store.cells.peekItemCount(CartIndex.getSlot(match));

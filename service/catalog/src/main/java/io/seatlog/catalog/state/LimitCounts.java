@@ -1,6 +1,5 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.RecordTable;
@@ -81,7 +80,7 @@ final class LimitCounts implements RecordTable {
         long[] segment = segments[getSegmentIndex(owner)];
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += segment[computeHome(segment, CatalogKeys.hashId(owner), groupSlots[index])];
+            sum += segment[computeHome(segment, IdHashes.hashId(owner), groupSlots[index])];
         }
         return sum;
     }
@@ -127,7 +126,7 @@ final class LimitCounts implements RecordTable {
         int mask = 2 * getCapacity(segment) - 1;
         int gap = position;
         for (int next = getNextPosition(segment, gap); segment[next] != 0; next = getNextPosition(segment, next)) {
-            int ownerHash = CatalogKeys.hashId(Parity.getLong(segment, next));
+            int ownerHash = IdHashes.hashId(Parity.getLong(segment, next));
             int home = computeHome(segment, ownerHash, getGroupSlot(Parity.getLong(segment, next + 1)));
             if (((next - home) & mask) >= ((next - gap) & mask)) {
                 segment[gap] = segment[next];
@@ -148,7 +147,7 @@ final class LimitCounts implements RecordTable {
     }
 
     private int getSegmentIndex(long owner) {
-        return CatalogKeys.hashId(owner) & (segments.length - 1);
+        return IdHashes.hashId(owner) & (segments.length - 1);
     }
 
     private static int getCapacity(long[] segment) {
@@ -165,7 +164,7 @@ final class LimitCounts implements RecordTable {
     }
 
     private static int findPosition(long[] segment, long owner, int groupSlot) {
-        int position = computeHome(segment, CatalogKeys.hashId(owner), groupSlot);
+        int position = computeHome(segment, IdHashes.hashId(owner), groupSlot);
         for (; ; position = getNextPosition(segment, position)) {
             long storedOwner = Parity.getLong(segment, position);
             if (storedOwner == 0
@@ -311,7 +310,7 @@ final class LimitCounts implements RecordTable {
     }
 
     private void writeRecord(BlockSink sink, long owner, int groupSlot, int boughtCount) {
-        ByteWriter output = blocks.startRecord(Segments.getShard(CatalogKeys.hashId(owner)), sink);
+        ByteWriter output = blocks.startRecord(Segments.getShard(IdHashes.hashId(owner)), sink);
         output.writeVarint(owner);
         output.writeSignedVarint(groups.getId(groupSlot));
         output.writeVarint(boughtCount);
@@ -327,7 +326,7 @@ final class LimitCounts implements RecordTable {
             for (int index = 0; index < count; index++) {
                 groupSlots[index] = (int) changedKeys.popValue();
                 owners[index] = changedKeys.popValue();
-                ownerHashes[index] = CatalogKeys.hashId(owners[index]);
+                ownerHashes[index] = IdHashes.hashId(owners[index]);
             }
             prefetching.consumeSum(loadEntries(ownerHashes, groupSlots, count));
             for (int index = 0; index < count; index++) {
@@ -373,7 +372,7 @@ final class LimitCounts implements RecordTable {
             int count = 0;
             while (count < owners.length && block.getRemaining() > 0) {
                 owners[count] = block.readVarint();
-                ownerHashes[count] = CatalogKeys.hashId(owners[count]);
+                ownerHashes[count] = IdHashes.hashId(owners[count]);
                 if (isPartitionNeeded.test(ownerHashes[count] & (segments.length - 1) & (partitionCount - 1))) {
                     groupSlots[count] = groups.getOrCreateSlot(block.readSignedVarint());
                     boughtCounts[count++] = (int) block.readVarint();

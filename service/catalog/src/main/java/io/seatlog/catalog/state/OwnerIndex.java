@@ -37,7 +37,7 @@ final class OwnerIndex {
         return Math.max(allocatedBytes.sum(), (long) Long.BYTES * getShardCount() * Math.min(pages.length, cartCount));
     }
 
-    /** @param ownerHash see {@link CatalogKeys#hashId} */
+    /** @param ownerHash see {@link IdHashes#hashId} */
     int getPageIndex(int ownerHash) {
         return (ownerHash >>> pageShift) & (pages.length - 1);
     }
@@ -81,7 +81,7 @@ final class OwnerIndex {
     }
 
     boolean containsOwner(long owner) {
-        for (int node = getRoot(CatalogKeys.hashId(owner)); node != 0; ) {
+        for (int node = getRoot(IdHashes.hashId(owner)); node != 0; ) {
             long nodeOwner = cells.readOwner(node);
             if (nodeOwner == owner) {
                 return true;
@@ -93,7 +93,7 @@ final class OwnerIndex {
 
     /** Requires that the cart's links are 0. */
     void addCart(long owner, long cartId, int slot) {
-        int ownerHash = CatalogKeys.hashId(owner);
+        int ownerHash = IdHashes.hashId(owner);
         int root = getRoot(ownerHash);
         setRoot(ownerHash, root == 0 ? slot : insertNode(root, owner, cartId, slot));
     }
@@ -107,7 +107,7 @@ final class OwnerIndex {
 
     /** Sets the cart's links to 0. */
     void removeCart(long owner, long cartId, int slot) {
-        int ownerHash = CatalogKeys.hashId(owner);
+        int ownerHash = IdHashes.hashId(owner);
         int left = cells.getLink(slot, LEFT);
         int right = cells.getLink(slot, RIGHT);
         int replacement = 0;
@@ -172,7 +172,7 @@ final class OwnerIndex {
 
     /** Passes the slots of an owner's carts above {@code afterCartId} to {@code visitor} by ascending ID, until it returns false. */
     void visitCarts(long owner, long afterCartId, IntPredicate visitor) {
-        visitTree(getRoot(CatalogKeys.hashId(owner)), owner, afterCartId, visitor);
+        visitTree(getRoot(IdHashes.hashId(owner)), owner, afterCartId, visitor);
     }
 
     private boolean visitTree(int node, long owner, long afterCartId, IntPredicate visitor) {

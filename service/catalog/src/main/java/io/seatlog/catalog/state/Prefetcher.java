@@ -98,8 +98,8 @@ final class Prefetcher {
         int cartIndex = cartCount++;
         int ordinal = request.getOperationOrdinal();
         int sellingFlag = SELLING >>> ordinal & 1;
-        int cartHash = CatalogKeys.hashId(request.getCartId());
-        int ownerHash = CatalogKeys.hashId(request.getOwner());
+        int cartHash = IdHashes.hashId(request.getCartId());
+        int ownerHash = IdHashes.hashId(request.getOwner());
         cartHashes[cartIndex] = cartHash;
         ownerHashes[cartIndex] = ownerHash;
         cartSlots[cartIndex] = 0;

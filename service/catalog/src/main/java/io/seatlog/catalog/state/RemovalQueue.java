@@ -1,6 +1,5 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CatalogKeys;
 import java.util.Arrays;
 import java.util.TreeMap;
 
@@ -20,7 +19,7 @@ final class RemovalQueue {
     private long entryCount;
 
     void addCart(Cart cart) {
-        addEntry(CatalogKeys.hashId(cart.cartId), cart.slot, cart.getUnsoldVisibleUntilMs());
+        addEntry(IdHashes.hashId(cart.cartId), cart.slot, cart.getUnsoldVisibleUntilMs());
     }
 
     void addEntry(int hash, int slot, long dueMs) {

@@ -1,7 +1,6 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
-import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CatalogStatus;
@@ -92,7 +91,7 @@ final class SimpleCartExecutor {
         cart.startHold(request.getCartId(), owner, nowMs, deadlineMs, notAfterMs);
         cart.items[cart.itemCount++] = item;
         cells.insertCart(cart, writer.getFreeSlots());
-        store.cartsById.addEntry(CatalogKeys.hashId(cart.cartId), cart.slot);
+        store.cartsById.addEntry(IdHashes.hashId(cart.cartId), cart.slot);
         store.heldByOwner.addCart(owner, cart.cartId, cart.slot);
         writer.markCart(cart.slot);
         occupancy.addCart(cart);

@@ -1,6 +1,5 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CatalogKeys;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +17,7 @@ final class SparseOwnerMap<V> {
     @Nullable
     V findValue(long owner) {
         int[] counts = entryCounts;
-        return Parity.decodeInt(counts[CatalogKeys.hashId(owner) & (counts.length - 1)]) == 0
-                ? null
-                : values.get(owner);
+        return Parity.decodeInt(counts[IdHashes.hashId(owner) & (counts.length - 1)]) == 0 ? null : values.get(owner);
     }
 
     long countBytes() {
@@ -53,7 +50,7 @@ final class SparseOwnerMap<V> {
         if (entryCounts.length < GROUP_COUNT) {
             entryCounts = new int[GROUP_COUNT];
         }
-        int index = CatalogKeys.hashId(owner) & (GROUP_COUNT - 1);
+        int index = IdHashes.hashId(owner) & (GROUP_COUNT - 1);
         entryCounts[index] = Parity.encodeInt(Parity.decodeInt(entryCounts[index]) + difference);
     }
 

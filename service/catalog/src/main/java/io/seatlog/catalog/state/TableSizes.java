@@ -19,7 +19,7 @@ record TableSizes(
     /** A partition of a half-sold catalog then takes about 1 ms to write. */
     private static final int SEATS_PER_PARTITION = 1 << 15;
 
-    private static final int MAX_PARTITION_COUNT = 1 << 17;
+    static final int MAX_PARTITION_COUNT = 1 << 17;
     private static final int CART_PARTITIONS_PER_EVENT_PARTITION = 16;
 
     private static final int CART_PARTITIONS_PER_COUNT_PARTITION = 16;

@@ -10,12 +10,14 @@ import io.seatlog.catalog.CatalogCommand.CreateEvent;
 import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogCommand.Purchase;
 import io.seatlog.catalog.CatalogCommand.ReadEvent;
+import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogView.CartSummary;
 import io.seatlog.catalog.CatalogView.EventSummary;
 import io.seatlog.catalog.ExpensiveReadException;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.ReadBudget;
 import io.seatlog.catalog.Section;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -148,6 +150,40 @@ class BoundedWorkTest extends CatalogDriver {
         assertThatThrownBy(() -> catalog.findEvent(2, nowMs, new ReadBudget(seatCount / 2 / 8)))
                 .isInstanceOf(ExpensiveReadException.class);
         assertThat(getCounts(2, section)).containsExactly(seatCount - 2, 2, 0, 0);
+    }
+
+    @Test
+    void cartsWhoseIdsShareAConflictKeyRarelyShareAnEntrysHash() {
+        long[] cartIds = LongStream.range(0, 20_000)
+                .map(lowBits -> divideWord(12_345L << 34 | lowBits, 0xD6E8FEB86659FD93L))
+                .map(mixed -> divideWord(mixed ^ (mixed >>> 32), 0x9E3779B97F4A7C15L))
+                .filter(cartId -> cartId > 0)
+                .toArray();
+        assertThat(LongStream.of(cartIds).map(CatalogKeys::getCartKey).distinct())
+                .hasSize(1);
+
+        CartStore store = new CatalogTables(CART_COUNT, () -> {}).carts.store;
+        var cart = new Cart();
+        for (long cartId : cartIds) {
+            cart.startHold(cartId, cartId, nowMs, nowMs + TTL_MS, 0);
+            cart.itemCount = 1;
+            store.storeCart(cart, store.freeSlots);
+        }
+
+        int hash = IdHashes.hashId(cart.cartId);
+        assertThat(LongStream.iterate(
+                        store.cartsById.findMatch(hash, 0),
+                        match -> match != 0,
+                        match -> store.cartsById.findMatch(hash, match)))
+                .hasSizeBetween(1, 10);
+    }
+
+    /** Inverts the multiplication by an odd {@code factor}. */
+    private static long divideWord(long product, long factor) {
+        return product
+                * BigInteger.valueOf(factor)
+                        .modInverse(BigInteger.TWO.pow(Long.SIZE))
+                        .longValue();
     }
 
     private boolean isSummaryFree() {

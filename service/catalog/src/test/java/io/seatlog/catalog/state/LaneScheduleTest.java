@@ -57,7 +57,7 @@ class LaneScheduleTest extends CatalogDriver {
         cart.state = CartState.RELEASED;
         cart.itemCount = 1;
         tables.carts.store.storeCart(cart, tables.carts.store.freeSlots);
-        return CartIndex.createEntry(CatalogKeys.hashId(cartId), cart.slot);
+        return CartIndex.createEntry(IdHashes.hashId(cartId), cart.slot);
     }
 
     private static long findIdInSameShard(long id) {
