@@ -145,6 +145,48 @@ class TableLimitTest extends Scenario {
     }
 
     @Test
+    void peersServeWhileTheirTableExceedsALoweredLimit() {
+        restartWithLimitBelowTable(true);
+
+        Attempt attempt = submitCommands(R0, 1).getFirst();
+        runFor(SECOND);
+
+        assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
+    }
+
+    @ParameterizedTest(name = "has the table: {0}")
+    @ValueSource(booleans = {false, true})
+    void replicaWithALoweredLimitReturnsUnderLoadWithinItsHeap(boolean hasTable) {
+        restartWithLimitBelowTable(!hasTable);
+        long maxBytes = Math.max(getTableBytes(R2), MAX_TABLE_BYTES) * 5 / 4;
+
+        for (int second = 0; second < 130; second++) {
+            submitCommands(R0, 300);
+            runFor(SECOND);
+            assertThat(getTableBytes(R2)).isLessThan(maxBytes);
+        }
+
+        assertThat(getReplica(R2).getState().isServing())
+                .as("state %s", getReplica(R2).getState())
+                .isTrue();
+    }
+
+    private void restartWithLimitBelowTable(boolean missesCommands) {
+        startCluster(new Settings().setReplicaCount(3));
+        if (missesCommands) {
+            crashReplicas(R2);
+        }
+        offerLoad(R0);
+        offerLoad(R0);
+        if (!missesCommands) {
+            crashReplicas(R2);
+        }
+        getReplica(R2).config = createSmallSettings().createConfig(R2);
+        getReplica(R2).startProcess();
+        runFor(5 * SECOND);
+    }
+
+    @Test
     void proposesLargeSubmissionInStepsWhoseResultsFit() {
         startClusterWithLargeResults();
 
