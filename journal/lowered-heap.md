@@ -53,9 +53,17 @@ The sum is then 88%. The limits of admission and of a start are unchanged. Not r
 
 **Tests.** `OversizedTableTest.excessOfTheTableCountsTowardsTheBacklogLimit` fails without the fix. `HeapBudgetTest.largestStoredTableFitsBesideASnapshotAndAFullBacklog` has the sum.
 
-**Still open.** The remaining 12% must also hold the feed, the queues and the collector's share, whose limits together are larger. A backlog that is already in the log is loaded as before.
-And for one retry window after all heaps were lowered, or after an upgrade, the incoming table can be oversized too: two of the largest accepted size do not fit.
-`OversizedTableTest.laggardFetchesNoOversizedTableBesideItsOwn` is expected to fail. Waiting for a smaller table was not built: if the quorum needs a rejoining laggard, the peers' tables would never shrink.
+**Since then,** snapshots are transferred from file to file, so a laggard no longer holds two tables. A backlog that is already in the log is loaded as before.
+
+## The refusals and the exit stay
+
+A table above a lowered limit makes all replicas refuse commands for up to one retry window. The commit "Experiment: ignore the limit of a peer for which the table is oversized" removes those refusals.
+But in simulation, under a load above the new limit, that peer was still `CATCHING_UP` after 130 s. So a bounded wait became a lasting loss of one replica.
+Ignoring the limit for only one window would help after a load that has ended, and otherwise double the wait; that was not built.
+
+A start whose own table or catalog exceeds the heap cannot succeed without dropping results that retries still need, or sold carts. It exits, and asks for a larger heap.
+
+**Test.** `TableLimitTest.peersServeWhileTheirTableExceedsALoweredLimit` is expected to fail.
 
 ## An embedded replica refused its own snapshot
 

@@ -65,6 +65,8 @@ A cluster of 0.5.0 that had refused everything after 1,216 of those purchases so
 ## What remains
 
 - **New carts can be refused within `catalog_seats`.** Released carts follow the command rate, so no reserve per seat suffices; [the worst case](catalog-memory.md#the-state) is 300 bytes per seat.
+  No accounting can fix that: a hold and a release of one seat leave an ID that must be known until `notAfterMs`, so 300,000 per second need 9 GB beside an event of any size. Forgetting them would repeat holds.
+  `AccountedLogTest.eachSeatWithinTheCapacityCanHaveACartOfItsOwn` is expected to fail.
 - **A reader whose heap is too small stops following.** It cannot refuse what the voters have executed, and a reader must not be able to stop sales.
 - **A lower heap** no longer makes the catalog stop the log. A table that exceeds it still causes refusals for one retry window, and a state that exceeds it ends the start: [dropping either](lowered-heap.md) would be unsafe.
 - The owners' index, 32 MiB at the default capacity, is counted once carts exist, but is in no command's reservation.

@@ -47,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class AccountedLogTest {
@@ -312,6 +313,16 @@ class AccountedLogTest {
         assertThat(executeCommands(createBlock(3))).containsExactly(OVERLOADED);
         nowMicros += 2_000_000;
         assertThat(executeCommands(createBlock(3))).containsExactly(EXECUTED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/memory-account.md", withExceptions = AssertionError.class)
+    void eachSeatWithinTheCapacityCanHaveACartOfItsOwn() {
+        createLargeEvent();
+
+        for (long cartId = 1; cartId <= 1_000_000; cartId++) {
+            assertThat(executeCommands(createHold(cartId, 1))).containsExactly(EXECUTED);
+        }
     }
 
     @Test

@@ -48,17 +48,7 @@ public record TableLimit(CoreConfig config, FailureDetector detector, ExecutorFe
     /** The same entries take more bytes on some replicas than on others, so the peers' reports count too. */
     boolean isReached() {
         long now = clock.getMonotonicMicros();
-        long maxBytes = config.heap().maxDeduplicationBytes();
-        for (Peer peer : detector.getPeers()) {
-            // A peer for which the table is oversized pulls nothing, so it need not stop the others.
-            if (peer.heartbeat != null
-                    && !HeapBudget.isTableOversized(
-                            feed.getProgress().deduplicationBytes(),
-                            peer.heartbeat.table().maxBytes())) {
-                maxBytes = Math.min(maxBytes, peer.heartbeat.table().maxBytes());
-            }
-        }
-        return isExceeded(maxBytes)
+        return isExceeded(findMaxBytes())
                 || detector.getPeerMask(peer -> peer.heartbeat != null
                                 && peer.isHeard(now)
                                 && peer.heartbeat.table().isFull())
