@@ -208,6 +208,26 @@ class SlowClockTest extends ClockScenario {
         requireProgressAtTrueTime(LIVE);
     }
 
+    /** No wall clock is near cluster time, so only the stored time shows which of the running times is wrong. */
+    @ParameterizedTest(name = "suspended for {0} ms")
+    @ValueSource(longs = {1000, 1500, 1900})
+    void resumedReplicaSetsNoTimeBackBeforeStoredTime(long suspendedMillis) {
+        startWideAreaCluster();
+        setClockOffsets(-HOUR, ALL);
+        runFor(2 * SECOND);
+        suspendMachines(suspendedMillis * MILLISECOND, R2);
+        crashReplicas(R3, R4);
+        cluster.addDropRule(packet -> packet.sender() == R2);
+        runFor(100 * MILLISECOND);
+        cluster.clearDropRules();
+
+        for (int step = 0; step < 100; step++) {
+            runFor(30 * MILLISECOND);
+            assertThat(getTimeError(R0)).isBetween(-2 * MAX_ERROR, MAX_ERROR);
+        }
+        requireProgress(LIVE);
+    }
+
     /** Time continues from the stored time, so the timestamps that R0 has given up since then must pass again. */
     @ParameterizedTest(name = "R0 restarts: {0}, slow by {1} s")
     @CsvSource({"false, 6", "true, 9"})

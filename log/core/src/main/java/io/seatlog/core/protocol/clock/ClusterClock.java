@@ -1,5 +1,6 @@
 package io.seatlog.core.protocol.clock;
 
+import com.google.common.primitives.Longs;
 import io.seatlog.command.FutureRequestId;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.model.CoreConfig;
@@ -490,7 +491,7 @@ public final class ClusterClock {
      * can be a wrong clock, so it counts only up to {@code supported}.
      */
     private void adoptEstablishedTime(ClockReadings readings, long supported) {
-        long median = Math.max(Math.min(readings.getMedianWall(), supported), findMajorityOffset());
+        long median = Longs.max(Math.min(readings.getMedianWall(), supported), findMajorityOffset(), getStoredOffset());
         for (OffsetBounds peer : listEstablishedTimes()) {
             if (peer.upper() < getEarliestPossibleOffset() || peer.lower() > supported + MAX_UNCONFIRMED_LEAD) {
                 continue;

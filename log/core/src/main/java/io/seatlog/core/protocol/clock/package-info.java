@@ -20,7 +20,7 @@
  *   <li>A running replica slews while a majority of all wall clocks is on one side. It aims at the local clock if that
  *       is within 20 ms of this majority.
  *   <li>If established times differ by more than a message delay, it steps to the one that is nearest to the median
- *       wall clock. That target is at most the supported time, and at least the established time that a majority has
+ *       wall clock. That target is at most the supported time, and at least the stored time and the established time that a majority has
  *       reached.
  *   <li>After stepping back from an established time, or taking it only in part, it returns to it as far as the proven
  *       time, unless that is over 1.8 s from it. It forgets it once a majority of the wall clocks is not ahead.
