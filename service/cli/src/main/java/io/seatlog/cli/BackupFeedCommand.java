@@ -19,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
         description = "Verify an archive of the change feed, and add what it lacks from the replicas' disks.",
         exitCodeListHeading = "Exit codes:%n",
         exitCodeList = {
-            "0:The archive is intact, has no gap, and has every change acknowledged before the start",
+            "0:The archive is intact, has no gap since its start, and has every change acknowledged before the start",
             "1:It lacks changes, or another error",
             "2:Invalid input",
             "4:Too few replicas have answered"
@@ -41,6 +41,9 @@ final class BackupFeedCommand extends ClientCommand {
                 directory);
         printSummary(summary);
         summary.repairedSpans().forEach(span -> output.printError("replaced the damaged " + describeSpan(span)));
+        summary.skippedSpans()
+                .forEach(span -> output.printError("no replica had the " + describeSpan(span)
+                        + "; an earlier backup cannot be advanced past them"));
         summary.failures()
                 .forEach((name, status) ->
                         output.printError(name + " has not answered: " + ReplicaProbe.describeFailure(status)));

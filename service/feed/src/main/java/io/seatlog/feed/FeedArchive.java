@@ -27,12 +27,14 @@ public final class FeedArchive {
 
     /**
      * @param coverage what is verified
-     * @param missingRanges the rest of the span of all that the archive has had, or a replica has offered
+     * @param missingRanges the rest of the archive's span, and of what a replica offers
+     * @param skippedRanges the gaps before that span, which no replica had when the archive began
      * @param repairedRanges what was damaged, and has been copied again
      */
     public record Update(
             RangeSet<Long> coverage,
             RangeSet<Long> missingRanges,
+            RangeSet<Long> skippedRanges,
             RangeSet<Long> repairedRanges,
             CompleteTimes completeTimes,
             long byteCount) {}
@@ -64,38 +66,82 @@ public final class FeedArchive {
             FeedDirectory content = FeedDirectory.loadDirectory(directory, clusterId, schemas.get());
             ImmutableRangeSet<Long> indexedRanges = content.getIndexedRanges();
             // The store replaces the index of a truncated segment, which is the evidence of its former end.
-            content.extendSpan(indexedRanges);
+            content.extendSpan(
+                    content.getSpan().isEmpty()
+                            ? indexedRanges
+                            : indexedRanges.subRangeSet(
+                                    Range.greaterThan(content.getSpan().span().lowerEndpoint())));
             var store = new FeedStore(new FeedOptions(
                     directory, clusterId, schemas, 0, Long.MAX_VALUE, ChronoUnit.FOREVER.getDuration()));
             SegmentMap segments = store.getSegmentMap();
             removeDamagedPages(segments, directory);
             RangeSet<Long> damagedRanges = indexedRanges.difference(segments.getCoverage());
 
-            PeerReports reports = collectReports(replicas);
-            for (FeedPeer.Report report : reports.reportsByPeer().values()) {
-                // A fragment before the start of the history would leave a gap in every new archive.
-                content.extendSpan(report.durableRanges().subRangeSet(Range.greaterThan(report.startMicros())));
-            }
-            RangeSet<Long> missingRanges = TreeRangeSet.create(content.getSpan());
-            var filler = new GapFiller(store, () -> false);
-            do {
-                store.checkFreeSpace();
-                missingRanges.removeAll(segments.getCoverage());
-                // A head this far ahead makes one slice of each range.
-            } while (filler.fillSlice(missingRanges, reports, Long.MAX_VALUE));
+            RangeSet<Long> missingRanges = copyRanges(content, store, replicas);
             ImmutableRangeSet<Long> coverage = segments.getCoverage();
-            missingRanges.removeAll(coverage);
+            RangeSet<Long> skippedRanges = TreeRangeSet.create();
             if (!coverage.isEmpty()) {
+                skippedRanges.addAll(
+                        coverage.complement().subRangeSet(coverage.span()).difference(missingRanges));
                 long endMicros = coverage.span().upperEndpoint();
                 content.saveCompleteTime(endMicros, fetchCompleteMicros.applyAsLong(endMicros));
             }
             return new Update(
                     coverage,
                     missingRanges,
+                    skippedRanges,
                     coverage.intersection(damagedRanges),
                     content.getCompleteTimes(),
                     store.countBytes());
         }
+    }
+
+    /**
+     * Returns the missing ranges. The span starts only where its copy does, since retention can delete what a replica has
+     * offered, and an earlier range may be lost for good.
+     */
+    private static RangeSet<Long> copyRanges(FeedDirectory content, FeedStore store, List<FeedPeer> replicas)
+            throws IOException {
+        Map<FeedPeer, FeedPeer.Report> reportsByPeer = new ConcurrentHashMap<>();
+        ImmutableRangeSet<Long> offeredRanges = fetchOfferedRanges(replicas, reportsByPeer);
+        if (!offeredRanges.isEmpty()) {
+            long lastMicros = offeredRanges.span().upperEndpoint();
+            if (content.getSpan().isEmpty()
+                    || lastMicros > content.getSpan().span().upperEndpoint()) {
+                content.extendSpan(ImmutableRangeSet.of(Range.openClosed(lastMicros - 1, lastMicros)));
+            }
+        }
+        if (content.getSpan().isEmpty()) {
+            return ImmutableRangeSet.of();
+        }
+        Range<Long> span = content.getSpan().span();
+        SegmentMap segments = store.getSegmentMap();
+        var filler = new GapFiller(store, () -> false);
+        RangeSet<Long> missingRanges = TreeRangeSet.create(offeredRanges);
+        missingRanges.add(span);
+        while (true) {
+            do {
+                store.checkFreeSpace();
+                missingRanges.removeAll(segments.getCoverage());
+                // A head this far ahead makes one slice of each range.
+            } while (filler.fillSlice(missingRanges, new PeerReports(reportsByPeer, 0), Long.MAX_VALUE));
+            missingRanges.removeAll(segments.getCoverage());
+            if (missingRanges.isEmpty()) {
+                break;
+            }
+            // A transfer fails if retention has deleted its start meanwhile.
+            RangeSet<Long> failedRanges = offeredRanges.intersection(missingRanges);
+            offeredRanges = fetchOfferedRanges(replicas, reportsByPeer);
+            missingRanges.removeAll(offeredRanges.union(content.getSpan()).complement());
+            if (offeredRanges.intersection(missingRanges).equals(failedRanges)) {
+                break;
+            }
+        }
+        Range<Long> firstRange = segments.getCoverage().rangeContaining(span.lowerEndpoint() + 1);
+        if (firstRange != null) {
+            content.extendSpan(ImmutableRangeSet.of(firstRange));
+        }
+        return missingRanges;
     }
 
     /** A failed read removes its page from the coverage. */
@@ -115,13 +161,20 @@ public final class FeedArchive {
         }
     }
 
-    private static PeerReports collectReports(List<FeedPeer> replicas) {
-        Map<FeedPeer, FeedPeer.Report> reportsByPeer = new ConcurrentHashMap<>();
+    /** Updates {@code reportsByPeer}, in which a silent replica keeps its previous report. */
+    private static ImmutableRangeSet<Long> fetchOfferedRanges(
+            List<FeedPeer> replicas, Map<FeedPeer, FeedPeer.Report> reportsByPeer) {
         CompletableFuture.allOf(replicas.stream()
                         .map(peer -> peer.requestReport(0).thenAccept(report -> reportsByPeer.put(peer, report)))
                         .toArray(CompletableFuture[]::new))
                 .exceptionally(_ -> null)
                 .join();
-        return new PeerReports(reportsByPeer, replicas.size() - reportsByPeer.size());
+        RangeSet<Long> ranges = TreeRangeSet.create();
+        // A fragment before the start of the history is of no use.
+        reportsByPeer
+                .values()
+                .forEach(report ->
+                        ranges.addAll(report.durableRanges().subRangeSet(Range.greaterThan(report.startMicros()))));
+        return ImmutableRangeSet.copyOf(ranges);
     }
 }

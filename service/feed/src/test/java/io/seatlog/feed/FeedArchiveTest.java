@@ -4,6 +4,7 @@ import static io.seatlog.feed.TestCommands.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -134,6 +137,62 @@ class FeedArchiveTest {
     }
 
     @Test
+    void newArchiveStartsAfterARangeThatNoReplicaHas() throws Exception {
+        replica.restoreSnapshot(8);
+        replica.writeSeconds(9, 9);
+        archive = directory.resolve("new-archive");
+        for (int run = 0; run < 2; run++) {
+            FeedArchive.Update update = updateArchive();
+            assertThat(update.missingRanges().asRanges()).isEmpty();
+            assertThat(update.skippedRanges().encloses(Range.openClosed(7 * SECOND, 8 * SECOND)))
+                    .isTrue();
+            assertThat(update.coverage().contains(SECOND)).isTrue();
+        }
+
+        replica.isReachable = false;
+        Damage.EMPTIED.damageFile(FeedStore.listSegmentFiles(archive).getFirst());
+        assertThat(updateArchive().missingRanges().contains(9 * SECOND)).isTrue();
+    }
+
+    @Test
+    void newArchiveLacksOnlyWhatIsStillOffered() throws Exception {
+        replica.close();
+        replica = new TestFeed(directory.resolve("new-feed"));
+        replica.restoreSnapshot(8);
+        replica.writeSeconds(9, 9);
+        var outdatedReportCount = new AtomicInteger(Integer.MAX_VALUE);
+        // Retention has deleted the second 8 after such a report.
+        var source = new FeedPeer() {
+            @Override
+            public CompletableFuture<Report> requestReport(long neededMicros) {
+                return outdatedReportCount.getAndDecrement() <= 0
+                        ? replica.requestReport(neededMicros)
+                        : CompletableFuture.completedFuture(new Report(
+                                ImmutableRangeSet.of(Range.openClosed(7 * SECOND, 9 * SECOND)),
+                                9 * SECOND,
+                                9 * SECOND,
+                                false,
+                                0,
+                                false,
+                                false));
+            }
+
+            @Override
+            public void fetchBlocks(Range<Long> range, BlockSink sink) throws IOException {
+                replica.fetchBlocks(range, sink);
+            }
+        };
+        archive = directory.resolve("new-archive");
+        assertThat(updateArchive(source).missingRanges().contains(8 * SECOND)).isTrue();
+
+        outdatedReportCount.set(1);
+        FeedArchive.Update update = updateArchive(source);
+        assertThat(update.missingRanges().asRanges()).isEmpty();
+        assertThat(update.coverage().encloses(Range.openClosed(8 * SECOND, 9 * SECOND)))
+                .isTrue();
+    }
+
+    @Test
     void directoryOfARunningReplicaIsReadUnlessItHasDiverged() throws Exception {
         Path feedDirectory = directory.resolve("feed");
         assertThat(readAllIds(feedDirectory)).isEqualTo(TestFeed.listExpectedIds(1, 6));
@@ -147,7 +206,11 @@ class FeedArchiveTest {
     }
 
     private FeedArchive.Update updateArchive() throws IOException {
-        return FeedArchive.updateArchive(archive, TestFeed.CLUSTER_ID, TestCommands::new, List.of(replica), _ -> 0);
+        return updateArchive(replica);
+    }
+
+    private FeedArchive.Update updateArchive(FeedPeer source) throws IOException {
+        return FeedArchive.updateArchive(archive, TestFeed.CLUSTER_ID, TestCommands::new, List.of(source), _ -> 0);
     }
 
     private static Path findLastSegment(Path feedDirectory) throws IOException {

@@ -42,6 +42,7 @@ public final class FeedBackups {
 
     /**
      * @param missingSpans what the archive should have, and no replica has delivered
+     * @param skippedSpans the gaps that preceded the archive's start
      * @param repairedSpans what was damaged, and has been copied again
      * @param isCurrent whether the last span reaches every change that was acknowledged before the update started
      * @param failures why a replica has not answered, by its name
@@ -49,6 +50,7 @@ public final class FeedBackups {
     public record ArchiveSummary(
             List<Span> spans,
             List<Span> missingSpans,
+            List<Span> skippedSpans,
             List<Span> repairedSpans,
             long byteCount,
             boolean isCurrent,
@@ -94,6 +96,7 @@ public final class FeedBackups {
                                     toCompleteTime(update.completeTimes().findCompleteMicros(range.upperEndpoint()))))
                             .toList(),
                     listSpans(update.missingRanges()),
+                    listSpans(update.skippedRanges()),
                     listSpans(update.repairedRanges()),
                     update.byteCount(),
                     !update.coverage().isEmpty()
