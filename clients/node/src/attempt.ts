@@ -9,6 +9,8 @@ export interface HttpCall<T> {
   readonly body?: string;
   /** For how long the replica may delay its response on purpose. */
   readonly waitMs?: number;
+  /** The caller cannot limit the size of the response, so the timeout does not end its transfer. */
+  readonly hasUnboundedResponse?: boolean;
   /** Converts a 200 response, and throws if it is malformed. */
   readonly parseResponse: (response: HttpResponse) => T;
   /** The value of a 404 response, which is otherwise an error. */

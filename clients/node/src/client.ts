@@ -168,7 +168,7 @@ export class SeatlogClient {
     const path = `/v1/changes${formatQuery({ ...query })}`;
     // The replica rejects a value out of range. An untyped caller can pass a string.
     const waitMs = Math.min(Math.max(Number.parseInt(String(query.waitMs)) || 0, 0), MAX_WAIT_MS);
-    return this.#readValue({ path, waitMs, parseResponse: parseBody<api.ChangePage> });
+    return this.#readValue({ path, waitMs, hasUnboundedResponse: true, parseResponse: parseBody<api.ChangePage> });
   }
 
   /** Reads from the history who had a seat at a time. */
@@ -192,7 +192,11 @@ export class SeatlogClient {
   }
 
   async #submitCartCommand(operation: string, command: api.CartHold | api.CartCommand): Promise<api.Result> {
-    return this.#submitCommand(`/v1/carts/${formatInteger(command.cartId, "cartId")}/${operation}`, command);
+    const path = `/v1/carts/${formatInteger(command.cartId, "cartId")}/${operation}`;
+    if (!("state" in command)) return this.#submitCommand(path, command);
+    // A cart as read has fields that no command takes.
+    const omitted = { state: undefined, expiresAtMs: undefined, scannedEvents: undefined };
+    return this.#submitCommand(path, { ...command, ...omitted, ...(operation !== "exchange" && { items: undefined }) });
   }
 
   async #submitCommand(path: string, command: api.Command): Promise<api.Result> {

@@ -3,6 +3,7 @@ import { type Attempt, classifyAttempt, type HttpCall } from "./attempt.js";
 import { CursorExpiredError, InvalidRequestError, type SeatlogError } from "./errors.js";
 import { MemberList } from "./members.js";
 import type { HttpRequest, Replica } from "./replica.js";
+import { isCopyUseless, Transfer } from "./transfer.js";
 
 export interface ClientOptions {
   /** The replicas' HTTP URLs, nearest first. List a load balancer twice to hedge through it. */
@@ -33,6 +34,8 @@ interface Target {
   /** The attempt that is queued or sent, and has no result yet. */
   request?: HttpRequest | undefined;
   isSent: boolean;
+  /** The large response of that attempt. */
+  transfer?: Transfer | undefined;
   notBeforeMs: number;
   remainingRefusals: number;
 }
@@ -64,6 +67,18 @@ export class Failover {
 
   /** Returns the first answer. Otherwise a command is unknown if any attempt is, and else refused or rejected. */
   async sendCall<T>(call: HttpCall<T>): Promise<Exclude<Attempt<T>, { kind: "rejected" }>> {
+    const lifetime = { hasEnded: false };
+    try {
+      return await this.#runAttempts(call, lifetime);
+    } finally {
+      lifetime.hasEnded = true;
+    }
+  }
+
+  async #runAttempts<T>(
+    call: HttpCall<T>,
+    lifetime: { readonly hasEnded: boolean },
+  ): Promise<Exclude<Attempt<T>, { kind: "rejected" }>> {
     const headers = this.#createHeaders(call);
     const waitMs = call.waitMs ?? 0;
     const deadlineMs = performance.now() + this.#timeoutMs + waitMs;
@@ -78,7 +93,9 @@ export class Failover {
     let rejection: SeatlogError | undefined;
     let unusableId: Extract<Attempt<T>, { kind: "unknown" }> | undefined;
 
+    const listTransfers = () => targets.flatMap(({ transfer }) => transfer ?? []);
     const startAttempt = (target: Target) => {
+      let isCancelled = false;
       target.isSent = false;
       target.request = {
         path: call.path,
@@ -91,8 +108,22 @@ export class Failover {
           withdrawAttempts(targets);
           notifyChange();
         },
+        onProgress: (receivedBytes, totalBytes) => {
+          // The response to a command is its only evidence.
+          if (call.body !== undefined) return true;
+          isCancelled ||= lifetime.hasEnded || (!target.transfer && isCopyUseless(listTransfers(), deadlineMs));
+          if (!isCancelled) (target.transfer ??= new Transfer()).recordProgress(receivedBytes, totalBytes);
+          return !isCancelled;
+        },
         // It also runs after the call has ended, so that a late response ends the suspicion.
         onResult: (result) => {
+          target.transfer = undefined;
+          if (isCancelled) {
+            target.request = undefined;
+            target.replica.suspectedUntilMs = 0;
+            notifyChange();
+            return;
+          }
           const attempt = classifyAttempt(call, target.replica.url, result);
           recordAttempt(target.replica, attempt);
           completed.push([target, attempt]);
@@ -137,7 +168,9 @@ export class Failover {
         .filter((target) => !unusableId && !target.request && (target.remainingRefusals > 0 || isUnresolved))
         .sort((first, second) => first.notBeforeMs - second.notBeforeMs);
       const isInBacklog = !sent && !isUnresolved && pending.some(({ replica }) => replica.hasBacklog);
-      const endAtMs = isInBacklog ? backlogDeadlineMs : deadlineMs;
+      const stallAtMs = call.hasUnboundedResponse ? listTransfers().map((transfer) => transfer.stallAtMs) : [];
+      const extendedDeadlineMs = Math.max(deadlineMs, ...stallAtMs);
+      const endAtMs = isInBacklog ? backlogDeadlineMs : extendedDeadlineMs;
       if (nowMs >= endAtMs || this.#isClosed || (!next && pending.length === 0)) {
         const queued = pending.find((target) => !target.isSent);
         if (queued) refusal = createLocalRefusal(queued.replica, nowMs - queued.replica.backlogAnswerMs < SUSPICION_MS);
@@ -155,13 +188,14 @@ export class Failover {
       // While a replica answers a backlog, the delay is this client's own, and a hedge would add to it.
       const backlogAnswerMs = Math.max(...pending.map(({ replica }) => replica.backlogAnswerMs));
       const dueAtMs = hedgeAtMs > 0 ? Math.max(hedgeAtMs, backlogAnswerMs + this.#hedgeDelayMs) : 0;
-      const startAtMs = next ? Math.max(next.notBeforeMs, dueAtMs) : Infinity;
+      const copyAtMs = isCopyUseless(listTransfers(), deadlineMs) ? nowMs + this.#hedgeDelayMs : 0;
+      const startAtMs = next && nowMs < deadlineMs ? Math.max(next.notBeforeMs, dueAtMs, copyAtMs) : Infinity;
       if (next && startAtMs <= nowMs) {
         if (hedgeAtMs > 0) for (const { replica } of pending) replica.suspectedUntilMs = nowMs + SUSPICION_MS;
         startAttempt(next);
       } else {
         let timer: NodeJS.Timeout | undefined;
-        const wakeAtMs = Math.min(startAtMs, nowMs < backlogDeadlineMs ? backlogDeadlineMs : deadlineMs);
+        const wakeAtMs = Math.min(startAtMs, nowMs < backlogDeadlineMs ? backlogDeadlineMs : extendedDeadlineMs);
         await new Promise<void>((resolve) => {
           notifyChange = resolve;
           // Timers run before input, so after a long turn of the event loop the response may be in its socket.

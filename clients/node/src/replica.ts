@@ -7,6 +7,7 @@ import tls from "node:tls";
 const MAX_OPENING_CONNECTIONS = 32;
 const CONNECT_TIMEOUT_MS = 4000;
 const TCP_KEEPALIVE_MS = 1000;
+const LARGE_RESPONSE_BYTES = 65_536;
 
 export interface HttpResponse {
   readonly statusCode: number;
@@ -28,6 +29,8 @@ export interface HttpRequest {
   /** Limits the time without input, once the request is sent. */
   readonly timeoutMs: number;
   readonly onSent?: () => void;
+  /** Follows each input of a large response, and returns false to cancel it. `totalBytes` can be NaN. */
+  readonly onProgress?: (receivedBytes: number, totalBytes: number) => boolean;
   readonly onResult: (result: HttpResponse | TransportFailure) => void;
 }
 
@@ -119,7 +122,7 @@ export class Replica {
     });
   }
 
-  #sendRequest({ path, body, headers, timeoutMs, onSent, onResult }: HttpRequest): void {
+  #sendRequest({ path, body, headers, timeoutMs, onSent, onProgress, onResult }: HttpRequest): void {
     const request = this.#protocol.request(this.url, {
       agent: this.#agent,
       method: body === undefined ? "GET" : "POST",
@@ -133,7 +136,14 @@ export class Replica {
       };
       request.on("response", (response) => {
         const chunks: Buffer[] = [];
-        response.on("data", (chunk: Buffer) => chunks.push(chunk)).on("error", handleError);
+        const totalBytes = Number(response.headers["content-length"]);
+        let receivedBytes = 0;
+        response.on("error", handleError).on("data", (chunk: Buffer) => {
+          chunks.push(chunk);
+          receivedBytes += chunk.length;
+          const isLarge = totalBytes > LARGE_RESPONSE_BYTES || receivedBytes > LARGE_RESPONSE_BYTES;
+          if (isLarge && onProgress?.(receivedBytes, totalBytes) === false) request.destroy(new Error("cancelled"));
+        });
         response.on("end", () => {
           resolve({ statusCode: response.statusCode ?? 0, headers: response.headers, body: Buffer.concat(chunks) });
         });

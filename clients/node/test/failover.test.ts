@@ -7,6 +7,7 @@ import { afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import {
   AccessDeniedError,
+  type Cart,
   CursorExpiredError,
   InvalidRequestError,
   SeatlogClient,
@@ -237,4 +238,57 @@ void test("moves from a removed member to its successor, and names the epoch the
   }
 
   assert.equal(minEpoch, "c/3");
+});
+
+/** Sends a page of the feed in `partCount` parts of 70 KB, one each 100 ms, and counts those. */
+function createSlowPage(partCount: number, sent: { partCount: number }, delayMs = 0): Script {
+  return (response) => {
+    void (async () => {
+      const end = JSON.stringify({ changes: [], cursor: "c" });
+      await sleep(delayMs);
+      response.writeHead(200, { "seatlog-response": "1", "content-length": partCount * 70_000 + end.length });
+      for (let index = 0; index < partCount && !response.destroyed; index++, sent.partCount++) {
+        response.write(" ".repeat(70_000));
+        await sleep(100);
+      }
+      response.end(end);
+    })();
+  };
+}
+
+await test("receives one copy of a large response", async () => {
+  const sent = { partCount: 0 };
+  // The second replica is asked before the first has begun.
+  const client = await connectClient(Array<Script>(4).fill(createSlowPage(20, sent, 300)));
+  assert.equal((await client.readChanges({})).cursor, "c");
+  assert.ok(sent.partCount < 35, `${sent.partCount} parts`);
+  client.close();
+});
+
+await test("passes a page of the feed that takes longer than the timeout", async () => {
+  const client = await connectClient([createSlowPage(30, { partCount: 0 })], 2000);
+  assert.equal((await client.readChanges({})).cursor, "c");
+  client.close();
+});
+
+await test("leaves a replica whose large response stalls", async () => {
+  const stall: Script = (response) => response.writeHead(200, { "seatlog-response": "1" }).write(" ".repeat(70_000));
+  const client = await connectClient([stall, createSlowPage(1, { partCount: 0 })]);
+  assert.equal((await client.readChanges({})).cursor, "c");
+  client.close();
+});
+
+await test("accepts a cart as read", async () => {
+  const client = await connectClient([execute]);
+  const items = [{ event: 7, section: 0, count: 1 }];
+  const reference = { cartId: 1, owner: 2, events: [7], version: 3 };
+  const cart: Cart = { ...reference, state: "SOLD", expiresAtMs: 4, items, scannedEvents: [] };
+  await client.refundCart(cart);
+  await client.exchangeCart({ ...cart, items });
+  const fields = receivedBodies.map((body) => Object.keys(JSON.parse(body) as object));
+  assert.deepEqual(fields, [
+    [...Object.keys(reference), "requestId"],
+    [...Object.keys(reference), "items", "requestId"],
+  ]);
+  client.close();
 });

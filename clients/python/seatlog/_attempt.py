@@ -50,6 +50,8 @@ class HttpCall(Generic[T]):
     body: bytes | None = None
     # For how long the replica may delay its response on purpose.
     wait_s: float = 0
+    # The caller cannot limit the size of the response, so the timeout does not end its transfer.
+    has_unbounded_response: bool = False
     # The answer of a 404 response, which is otherwise an error.
     missing: Answer[T] | None = None
 

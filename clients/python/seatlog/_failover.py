@@ -9,11 +9,12 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from os import PathLike
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 from seatlog._attempt import Answer, Attempt, Failure, HttpCall, NoAnswer, Refusal, UnusableId, classify_attempt
 from seatlog._members import MemberList
 from seatlog._replica import HttpRequest, HttpResponse, Replica, TransportFailure
+from seatlog._transfer import Transfer, is_copy_useless
 from seatlog.errors import CursorExpiredError, InvalidRequestError, SeatlogError
 
 T = TypeVar("T")
@@ -21,6 +22,7 @@ T = TypeVar("T")
 _ATTEMPT_TIMEOUT_S = 4.0
 _SUSPICION_S = 5.0
 _RETRY_DELAY_S = 0.2
+_MAX_RETRY_DELAY_S = 1.6
 # Further retries would add to an overload.
 _MAX_REFUSALS_PER_REPLICA = 3
 # The fraction of its timeout after which a call leaves a backlog. Sent later, it would probably end as unknown.
@@ -36,8 +38,11 @@ class _Target:
     # The attempt that is queued or sent, and has no result yet.
     request: HttpRequest | None = None
     is_sent: bool = False
+    # The large response of that attempt.
+    transfer: Transfer | None = None
     not_before_s: float = 0
     remaining_refusals: int = _MAX_REFUSALS_PER_REPLICA
+    retry_delay_s: float = _RETRY_DELAY_S
 
 
 class _CallState:
@@ -47,20 +52,26 @@ class _CallState:
         now_s = time.monotonic()
         self._targets = [_Target(replica) for replica in sorted(replicas, key=lambda r: r.suspected_until_s > now_s)]
         self._is_command = is_command
+        self.has_ended = False
         self._no_answer: NoAnswer | None = None
         self._refusal: Refusal | None = None
         self._rejection: SeatlogError | None = None
         self._unusable_id: UnusableId | None = None
 
     def record_failure(self, target: _Target, failure: Failure | SeatlogError) -> None:
-        target.request = None
-        delay_s = _RETRY_DELAY_S
+        target.request = target.transfer = None
+        delay_s = target.retry_delay_s
+        # Without a backoff, the retries of a few hundred calls saturate the interpreter.
+        target.retry_delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
         if isinstance(failure, NoAnswer):
             self._no_answer = failure
         elif isinstance(failure, Refusal):
             self._refusal = failure
             target.remaining_refusals -= 1
-            delay_s = failure.retry_after_ms / 1000 or delay_s
+            if target.remaining_refusals > 0:
+                delay_s = failure.retry_after_ms / 1000 or delay_s
+            else:
+                delay_s = max(failure.retry_after_ms / 1000, delay_s)
         elif isinstance(failure, UnusableId):
             self._unusable_id = failure
         else:
@@ -72,6 +83,9 @@ class _CallState:
 
     def list_pending(self) -> list[_Target]:
         return [target for target in self._targets if target.request]
+
+    def list_transfers(self) -> list[Transfer]:
+        return [transfer for target in self._targets if (transfer := target.transfer)]
 
     def withdraw_attempts(self) -> list[_Target]:
         """Takes the attempts that still wait for a connection out of their queues, and returns their targets."""
@@ -150,29 +164,51 @@ class Failover:
         try:
             return self._run_attempts(call, headers, state) or state.conclude_call()
         finally:
+            state.has_ended = True
             state.withdraw_attempts()
 
     def _run_attempts(self, call: HttpCall[T], headers: dict[str, str], state: _CallState) -> Answer[T] | None:
         deadline_s = time.monotonic() + self._timeout_s + call.wait_s
         backlog_deadline_s = time.monotonic() + self._timeout_s * _MAX_BACKLOG_FRACTION
-        # An attempt of None means that the target's request has been sent.
-        events: queue.SimpleQueue[tuple[_Target, Attempt[T] | None]] = queue.SimpleQueue()
+        events: queue.SimpleQueue[tuple[_Target, Attempt[T] | Literal["sent", "cancelled"]]] = queue.SimpleQueue()
         hedge_at_s = 0.0
 
         def start_attempt(target: _Target) -> None:
+            is_cancelled = False
+
+            def handle_progress(received_bytes: int, total_bytes: int | None) -> bool:
+                nonlocal is_cancelled
+                # The response to a command is its only evidence.
+                if call.body is not None:
+                    return True
+                is_copy = not target.transfer and is_copy_useless(state.list_transfers(), deadline_s)
+                is_cancelled = state.has_ended or is_copy
+                if not is_cancelled:
+                    target.transfer = target.transfer or Transfer()
+                    target.transfer.record_progress(received_bytes, total_bytes)
+                return not is_cancelled
+
             # It also runs after the call has ended, so that a late response ends the suspicion.
             def handle_result(result: HttpResponse | TransportFailure) -> None:
+                if is_cancelled:
+                    target.replica.suspected_until_s = 0
+                    events.put((target, "cancelled"))
+                    return
+                if target.transfer:
+                    target.transfer.is_decoding = True
                 attempt = classify_attempt(call, target.replica.url.netloc, result)
                 _record_attempt(target.replica, attempt)
                 events.put((target, attempt))
 
             def handle_sent() -> None:
                 target.is_sent = True
-                events.put((target, None))
+                events.put((target, "sent"))
 
             target.is_sent = False
             timeout_s = _ATTEMPT_TIMEOUT_S + call.wait_s
-            target.request = HttpRequest(call.path, call.body, headers, timeout_s, handle_result, handle_sent)
+            target.request = HttpRequest(
+                call.path, call.body, headers, timeout_s, handle_result, handle_sent, handle_progress
+            )
             target.replica.enqueue_request(target.request)
 
         while True:
@@ -183,9 +219,14 @@ class Failover:
             # While a replica answers a backlog, the delay is this client's own, and a hedge would add to it.
             backlog_answer_s = max((other.replica.backlog_answer_s for other in pending), default=-math.inf)
             due_at_s = max(hedge_at_s, backlog_answer_s + self._hedge_delay_s) if hedge_at_s else 0
-            start_at_s = max(target.not_before_s, due_at_s) if target else math.inf
+            start_at_s = max(target.not_before_s, due_at_s) if target and now_s < deadline_s else math.inf
+            transfers = state.list_transfers()
+            if is_copy_useless(transfers, deadline_s):
+                start_at_s = max(start_at_s, now_s + self._hedge_delay_s)
+            is_extended = call.has_unbounded_response and any(transfer.is_active() for transfer in transfers)
+            end_at_s = max(deadline_s, now_s + self._hedge_delay_s) if is_extended else deadline_s
             if events.empty():
-                if now_s >= deadline_s or (now_s >= backlog_deadline_s and state.is_in_backlog()):
+                if now_s >= end_at_s or (now_s >= backlog_deadline_s and state.is_in_backlog()):
                     return None
                 if target and start_at_s <= now_s:
                     for silent in pending if hedge_at_s else []:
@@ -193,12 +234,14 @@ class Failover:
                     hedge_at_s = now_s + self._hedge_delay_s
                     start_attempt(target)
                     continue
-            wake_at_s = min(start_at_s, backlog_deadline_s if now_s < backlog_deadline_s else deadline_s)
+            wake_at_s = min(start_at_s, backlog_deadline_s if now_s < backlog_deadline_s else end_at_s)
             with contextlib.suppress(queue.Empty):
                 target, attempt = events.get(timeout=max(0, wake_at_s - now_s))
                 if isinstance(attempt, Answer):
                     return attempt
-                if attempt is None:
+                if attempt == "cancelled":
+                    target.request = None
+                elif attempt == "sent":
                     hedge_at_s = time.monotonic() + self._hedge_delay_s + call.wait_s
                     state.withdraw_attempts()
                 else:

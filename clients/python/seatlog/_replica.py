@@ -1,3 +1,5 @@
+import contextlib
+import functools
 import http.client
 import math
 import ssl
@@ -15,6 +17,8 @@ _CONNECT_TIMEOUT_S = 4.0
 _MAX_IDLE_CONNECTIONS = 256
 # A firewall drops an idle connection without notice, and each attempt on one would wait for its timeout.
 _MAX_IDLE_S = 5.0
+_LARGE_RESPONSE_BYTES = 65_536
+_MAX_READ_BYTES = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -44,10 +48,16 @@ class HttpRequest:
     timeout_s: float
     on_result: Callable[[HttpResponse | TransportFailure], None]
     on_sent: Callable[[], None] = lambda: None
+    # Follows each input of a large response, with its received and total bytes. False cancels it.
+    on_progress: Callable[[int, int | None], bool] = lambda *_: True
 
 
 class Replica:
-    """The persistent connections to one URL, and the requests that wait for one. Thread-safe."""
+    """The persistent connections to one URL, and the requests that wait for one.
+
+    Thread-safe through atomic operations of its collections. With hundreds of threads, a lock would form a convoy:
+    each new owner first waits for the interpreter's lock.
+    """
 
     def __init__(self, endpoint: str, tls_context: ssl.SSLContext) -> None:
         self.url = urllib.parse.urlsplit(endpoint)
@@ -59,11 +69,10 @@ class Replica:
         self.backlog_answer_s = -math.inf
         self.address = (self.url.hostname, self.url.port or (443 if self.url.scheme == "https" else 80))
         self._tls_context = tls_context
-        self._lock = threading.Lock()
         # With the value of time.monotonic() at their last use.
         self._idle_connections: list[tuple[http.client.HTTPConnection, float]] = []
         self._queued_requests: OrderedDict[HttpRequest, None] = OrderedDict()
-        self._opening_count = 0
+        self._opening_permits: list[None] = [None] * _MAX_OPENING_CONNECTIONS
         self._is_closed = False
 
     def has_backlog(self) -> bool:
@@ -72,38 +81,51 @@ class Replica:
 
     def enqueue_request(self, request: HttpRequest) -> None:
         """Sends the request on the first connection that is free."""
-        with self._lock:
-            connection = self._take_idle_connection()
-            if connection is None:
-                self._queued_requests[request] = None
-        if connection is None:
-            self._start_opening()
-        else:
-            _start_thread(lambda: self._serve_requests(connection, request))
+        self._queued_requests[request] = None
+        self._dispatch_requests()
 
     def withdraw_request(self, request: HttpRequest) -> bool:
         """Returns True if the request was still queued. It is then never sent, and has no result."""
-        with self._lock:
-            is_queued = request in self._queued_requests
-            self._queued_requests.pop(request, None)
-            return is_queued
+        return self._queued_requests.pop(request, True) is None
 
     def _take_request(self) -> HttpRequest | None:
-        return self._queued_requests.popitem(last=False)[0] if self._queued_requests else None
+        try:
+            return self._queued_requests.popitem(last=False)[0]
+        except KeyError:
+            return None
+
+    def _dispatch_requests(self) -> None:
+        """Follows each addition of a request, an idle connection or a permit, so that none of them is overlooked."""
+        while self._queued_requests and (connection := self._take_idle_connection()):
+            if request := self._take_request():
+                _start_thread(functools.partial(self._serve_requests, connection, request))
+            else:
+                self._release_connection(connection)
+        if _MAX_OPENING_CONNECTIONS - len(self._opening_permits) < len(self._queued_requests):
+            self._start_opening()
 
     def _take_idle_connection(self) -> http.client.HTTPConnection | None:
-        while self._idle_connections:
-            connection, used_at_s = self._idle_connections.pop()
-            if time.monotonic() - used_at_s < _MAX_IDLE_S and not _is_closed_by_peer(connection):
-                return connection
-            connection.close()
+        with contextlib.suppress(IndexError):
+            while True:
+                connection, used_at_s = self._idle_connections.pop()
+                if time.monotonic() - used_at_s < _MAX_IDLE_S and not _is_closed_by_peer(connection):
+                    return connection
+                connection.close()
         return None
 
+    def _release_connection(self, connection: http.client.HTTPConnection) -> None:
+        if len(self._idle_connections) >= _MAX_IDLE_CONNECTIONS:
+            connection.close()
+        else:
+            self._idle_connections.append((connection, time.monotonic()))
+        if self._is_closed:
+            self.close()
+
     def _start_opening(self) -> None:
-        with self._lock:
-            if self._opening_count >= min(len(self._queued_requests), _MAX_OPENING_CONNECTIONS):
-                return
-            self._opening_count += 1
+        try:
+            self._opening_permits.pop()
+        except IndexError:
+            return
         try:
             _start_thread(self._open_connection)
         except RuntimeError as error:
@@ -120,41 +142,34 @@ class Replica:
             connection.connect()
         except (OSError, ValueError, http.client.HTTPException) as error:
             self._fail_opening(error)
-            self._start_opening()
+            self._dispatch_requests()
             return
-        with self._lock:
-            self._opening_count -= 1
-            request = self._take_request_or_release(connection)
-        self._start_opening()
-        self._serve_requests(connection, request)
+        self._opening_permits.append(None)
+        self._serve_requests(connection, self._take_request_or_release(connection))
 
     def _fail_opening(self, error: Exception) -> None:
-        """Only one request fails, since the other connections may work."""
-        with self._lock:
-            self._opening_count -= 1
-            request = self._take_request()
-        if request:
-            is_untrusted = isinstance(error, ssl.SSLCertVerificationError)
-            request.on_result(TransportFailure(error, "untrusted" if is_untrusted else "unsent"))
+        """Unless nothing listens, only one request fails, since the other connections may work."""
+        self._opening_permits.append(None)
+        is_untrusted = isinstance(error, ssl.SSLCertVerificationError)
+        for _ in range(len(self._queued_requests) if isinstance(error, ConnectionRefusedError) else 1):
+            if request := self._take_request():
+                request.on_result(TransportFailure(error, "untrusted" if is_untrusted else "unsent"))
 
     def _serve_requests(self, connection: http.client.HTTPConnection, request: HttpRequest | None) -> None:
         while request:
             request.on_sent()
             result = self._send_request(connection, request)
             # The connection is released first, so that the caller's next request finds it.
-            with self._lock:
-                next_request = self._take_request_or_release(connection) if connection.sock else None
+            next_request = self._take_request_or_release(connection) if connection.sock else None
             request.on_result(result)
             request = next_request
 
     def _take_request_or_release(self, connection: http.client.HTTPConnection) -> HttpRequest | None:
-        if request := self._take_request():
-            return request
-        if self._is_closed or len(self._idle_connections) >= _MAX_IDLE_CONNECTIONS:
-            connection.close()
-        else:
-            self._idle_connections.append((connection, time.monotonic()))
-        return None
+        request = self._take_request()
+        if request is None:
+            self._release_connection(connection)
+        self._dispatch_requests()
+        return request
 
     def _send_request(
         self, connection: http.client.HTTPConnection, request: HttpRequest
@@ -164,17 +179,32 @@ class Replica:
         try:
             connection.sock.settimeout(request.timeout_s)
             connection.request(method, self.url.path.rstrip("/") + request.path, request.body, request.headers)
-            response = connection.getresponse()
-            return HttpResponse(response.status, response.headers, response.read())
+            # An open response would block the connection, or keep its socket open.
+            with connection.getresponse() as response:
+                return HttpResponse(response.status, response.headers, _read_body(response, request))
         except (OSError, ValueError, http.client.HTTPException) as error:
             connection.close()
             return TransportFailure(error, "sent")
 
     def close(self) -> None:
-        with self._lock:
-            self._is_closed = True
-            while self._idle_connections:
+        self._is_closed = True
+        with contextlib.suppress(IndexError):
+            while True:
                 self._idle_connections.pop()[0].close()
+
+
+def _read_body(response: http.client.HTTPResponse, request: HttpRequest) -> bytes:
+    total_bytes = response.length
+    if total_bytes is not None and total_bytes <= _LARGE_RESPONSE_BYTES:
+        return response.read()
+    body = bytearray()
+    while chunk := response.read1(_MAX_READ_BYTES):
+        body += chunk
+        if (total_bytes or len(body)) > _LARGE_RESPONSE_BYTES and not request.on_progress(len(body), total_bytes):
+            raise ConnectionAbortedError("cancelled")
+    if total_bytes and len(body) < total_bytes:
+        raise http.client.IncompleteRead(b"", total_bytes - len(body))
+    return bytes(body)
 
 
 def _is_closed_by_peer(connection: http.client.HTTPConnection) -> bool:

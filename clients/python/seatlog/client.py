@@ -280,7 +280,7 @@ class SeatlogClient:
         )
         # The replica rejects a value out of range.
         wait_s = min(max(wait_ms, 0), _MAX_WAIT_MS) / 1000
-        return self._read_value(HttpCall(path, _create_parser(ChangePage), wait_s=wait_s))
+        return self._read_value(HttpCall(path, _create_parser(ChangePage), has_unbounded_response=True, wait_s=wait_s))
 
     def get_ownership(
         self, seat: int, *, event: int | None = None, section: int | None = None, time_ms: int | None = None

@@ -1,3 +1,4 @@
+import contextlib
 import json
 import os
 import socket
@@ -50,6 +51,26 @@ FAILURES: dict[str, Script] = {
     "a closed connection": lambda *_: None,
     "silence": lambda handler, _: handler.rfile.read(1),
 }
+
+
+def create_slow_page(part_count: int, sent_parts: list[int], delay_s: float = 0, stalls: bool = False) -> Script:
+    """Sends a page of the feed in parts of 70 KB, one each 100 ms."""
+
+    def send_page(handler: BaseHTTPRequestHandler, _: str) -> None:
+        end = json.dumps({"changes": [], "cursor": "c", "cursorMs": 0, "hasMore": False, "stalenessMs": 0}).encode()
+        time.sleep(delay_s)
+        handler.send_response_only(200)
+        handler.send_header("Seatlog-Response", "1")
+        handler.send_header("Content-Length", str(part_count * 70_000 + len(end)))
+        handler.end_headers()
+        with contextlib.suppress(OSError):
+            for index in range(part_count):
+                handler.wfile.write(b" " * 70_000)
+                sent_parts.append(index)
+                time.sleep(0.1)
+            handler.rfile.read(1) if stalls else handler.wfile.write(end)
+
+    return send_page
 
 
 def hold_seat(client: SeatlogClient) -> Result:
@@ -124,6 +145,25 @@ class FailoverTest(unittest.TestCase):
         with self.assertRaises(BlockingIOError):
             for _ in range(100):
                 self.enterContext(listener.accept()[0])
+
+    def test_receives_one_copy_of_a_large_response(self) -> None:
+        sent_parts: list[int] = []
+        # The second replica is asked before the first has begun.
+        client = self.connect_client(*[create_slow_page(20, sent_parts, delay_s=0.3)] * 4)
+        self.assertEqual(client.read_changes().cursor, "c")
+        self.assertLess(len(sent_parts), 35)
+
+    def test_passes_a_page_of_the_feed_that_takes_longer_than_the_timeout(self) -> None:
+        self.assertEqual(self.connect_client(create_slow_page(30, []), timeout_s=2).read_changes().cursor, "c")
+
+    def test_leaves_a_replica_whose_large_response_stalls(self) -> None:
+        client = self.connect_client(create_slow_page(1, [], stalls=True), create_slow_page(1, []))
+        self.assertEqual(client.read_changes().cursor, "c")
+
+    def test_backs_off_while_an_outcome_is_unknown(self) -> None:
+        result = hold_seat(self.connect_client(FAILURES["an unknown outcome"], timeout_s=3))
+        self.assertIsInstance(result, Unknown)
+        self.assertLessEqual(len(self.received_bodies), 5)
 
     def test_ignores_the_response_to_another_read(self) -> None:
         client = self.connect_client(*(create_script(200, seat=seat, state="FREE") for seat in (2, 1)))
