@@ -10,10 +10,12 @@ import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A TCP proxy on loopback that adds a round trip to each exchange, and another for the TCP handshake. */
 final class DelayingProxy implements Closeable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    final AtomicInteger openConnectionCount = new AtomicInteger();
     private final int targetPort;
     private final Duration roundTrip;
 
@@ -32,7 +34,11 @@ final class DelayingProxy implements Closeable {
             while (true) {
                 Socket client = listener.accept();
                 var server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
-                Thread.startVirtualThread(() -> copyBytes(client, server, roundTrip));
+                openConnectionCount.incrementAndGet();
+                Thread.startVirtualThread(() -> {
+                    copyBytes(client, server, roundTrip);
+                    openConnectionCount.decrementAndGet();
+                });
                 Thread.startVirtualThread(() -> copyBytes(server, client, Duration.ZERO));
             }
         } catch (IOException _) {

@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import io.seatlog.api.ChangeBatch;
+import io.seatlog.api.ChangeFeedGrpc;
 import io.seatlog.api.SeatState;
 import io.seatlog.api.Status;
+import io.seatlog.api.WatchRequest;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
 import io.seatlog.client.FeedSubscription;
@@ -25,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -94,6 +100,59 @@ class ProxyConfigurationTest {
                 waitUntilReady(proxy);
                 checkHttp(proxy, ++seat);
                 checkGrpc(proxy, ++seat);
+            }
+        }
+    }
+
+    @Test
+    void haproxyEndsTheStreamsOfAReplicaThatIsNotReady(@TempDir Path directory) throws Exception {
+        requirePrograms("nginx", "haproxy", "curl");
+        try (closer) {
+            startReplicas(directory);
+            ReplicaConfig nearest = deployment.config.replicas().getFirst();
+            DelayingProxy healthLink = closer.register(new DelayingProxy(nearest.httpPort(), Duration.ZERO));
+            delayedPorts.put(nearest.httpPort(), healthLink.getPort());
+            ReplicaConfig haproxy = startProxies().getLast();
+            waitUntilReady(haproxy);
+            ManagedChannel channel = ClusterCredentials.loadCredentials(deployment.config)
+                    .createChannelBuilder("127.0.0.1", haproxy.grpcPort())
+                    .build();
+            closer.register(channel::shutdownNow);
+            Iterator<ChangeBatch> stream = ChangeFeedGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(Duration.ofSeconds(60))
+                    .watch(WatchRequest.getDefaultInstance());
+            stream.next();
+
+            healthLink.close();
+
+            assertThatThrownBy(() -> stream.forEachRemaining(_ -> {}))
+                    .isInstanceOf(StatusRuntimeException.class)
+                    .hasMessageNotContaining("DEADLINE_EXCEEDED");
+        }
+    }
+
+    /** After a failure of the replica's machine, each of them would make a request hang. By default, they stay for 60 s. */
+    @Test
+    void nginxKeepsNoIdleConnections(@TempDir Path directory) throws Exception {
+        requirePrograms("nginx", "curl");
+        try (closer) {
+            startReplicas(directory);
+            ReplicaConfig nearest = deployment.config.replicas().getFirst();
+            List<DelayingProxy> links = new ArrayList<>();
+            for (int port : List.of(nearest.httpPort(), nearest.grpcPort())) {
+                links.add(closer.register(new DelayingProxy(port, Duration.ZERO)));
+                delayedPorts.put(port, links.getLast().getPort());
+            }
+            ReplicaConfig nginx = PortLayout.assignFreePorts(List.of("nginx")).getFirst();
+            runScript("cat security/sydney.pem security/sydney-key.pem >proxy.pem");
+            startNginx(nginx);
+            waitUntilReady(nginx);
+            checkGrpcWithoutRetries(nginx);
+
+            long deadlineNanos = System.nanoTime() + Duration.ofSeconds(20).toNanos();
+            while (links.stream().anyMatch(link -> link.openConnectionCount.get() > 0)) {
+                assertThat(System.nanoTime() - deadlineNanos).isNegative();
+                Thread.sleep(100);
             }
         }
     }
