@@ -33,6 +33,7 @@ public final class CartColumnReader {
     private final ByteBuffer channels;
     private final ByteBuffer newOwners;
     private final ByteBuffer scannedEvents;
+    private final ByteBuffer keepsSeatCounts;
 
     private CartColumnReader(CartChangeColumns columns) {
         requestIds = columns.getRequestIds().asReadOnlyByteBuffer();
@@ -57,6 +58,7 @@ public final class CartColumnReader {
         channels = openColumn(columns.getChannels());
         newOwners = openColumn(columns.getNewOwners());
         scannedEvents = openColumn(columns.getScannedEvents());
+        keepsSeatCounts = openColumn(columns.getKeepsSeatCounts());
     }
 
     private static ByteBuffer openColumn(ByteString column) {
@@ -207,6 +209,7 @@ public final class CartColumnReader {
                         .addAllEvents(fields.getEventsList())
                         .setVersion(fields.getVersion())
                         .setChannel(readChannel())
+                        .setKeepsSeatCount(keepsSeatCounts.hasRemaining() && keepsSeatCounts.get() != 0)
                         .addAllItems(requestedItems));
             case SCAN ->
                 request.setScan(CatalogRequest.Scan.newBuilder()

@@ -30,6 +30,7 @@ public final class CartChangeReader {
     private long ttlMs;
     private long notAfterMs;
     private long scannedEvent;
+    private boolean keepsSeatCount;
     private String channel = "";
     private int requestedItemCount;
 
@@ -83,6 +84,7 @@ public final class CartChangeReader {
         notAfterMs = isHold ? payload.readVarint() : 0;
         requestedItemCount = hasItems ? decodeItems(payload, itemCount + freedItemCount) : 0;
         scannedEvent = operation == CatalogOperation.SCAN ? payload.readVarint() : 0;
+        keepsSeatCount = operation == CatalogOperation.EXCHANGE && payload.getRemaining() > 0;
     }
 
     private int decodeItems(ByteReader input, int firstIndex) {
@@ -159,7 +161,7 @@ public final class CartChangeReader {
         return requestedVersion;
     }
 
-    /** Requires {@link #decodeOptions}, like the next four getters. */
+    /** Requires {@link #decodeOptions}, like the next five getters. */
     public long getTtlMs() {
         return ttlMs;
     }
@@ -170,6 +172,10 @@ public final class CartChangeReader {
 
     public long getScannedEvent() {
         return scannedEvent;
+    }
+
+    public boolean keepsSeatCount() {
+        return keepsSeatCount;
     }
 
     public String getChannel() {

@@ -50,6 +50,13 @@ final class CatalogCommands {
         }
     }
 
+    /** Like the stale read of an event, its linearizable read is also open to those who change events. */
+    static Scope selectScope(CatalogOperation operation, Caller caller) {
+        return operation == CatalogOperation.READ_EVENT && caller.hasScope(Scope.CATALOG)
+                ? Scope.CATALOG
+                : getRequiredScope(operation);
+    }
+
     static Scope getRequiredScope(CatalogOperation operation) {
         return switch (operation) {
             case READ_CART, READ_EVENT -> Scope.READ;

@@ -50,7 +50,7 @@ public final class CatalogService {
     private void submitCommand(CatalogRequest request, StreamObserver<CatalogResponse> observer) {
         UnaryCalls.answerCall(observer, () -> {
             CatalogCommand command = CatalogCommands.validateRequest(request);
-            Caller.getCurrent().requireScope(CatalogCommands.getRequiredScope(command.getOperation()));
+            Caller.getCurrent().requireScope(CatalogCommands.selectScope(command.getOperation(), Caller.getCurrent()));
             return submitter.submitCommand(request.getRequestId(), command, Caller.getCurrent());
         });
     }

@@ -80,7 +80,7 @@ public final class CatalogStreamFormat implements StreamFormat {
         if (command == null) {
             command = parseCommand(offset, byteCount);
         }
-        StreamFormat.checkScope(caller, CatalogCommands.getRequiredScope(command.getOperation()));
+        StreamFormat.checkScope(caller, CatalogCommands.selectScope(command.getOperation(), caller));
         encodeCommand(batch, requestIdHigh, requestIdLow, CatalogCommands.applyScopes(command, caller, log));
     }
 

@@ -44,6 +44,7 @@ final class CartColumns {
     private final ByteWriter channels = addColumn();
     private final ByteWriter newOwners = addColumn();
     private final ByteWriter scannedEvents = addColumn();
+    private final ByteWriter keepsSeatCounts = addColumn();
     private final CartChangeReader cart = new CartChangeReader();
 
     private ByteWriter addColumn() {
@@ -112,7 +113,10 @@ final class CartColumns {
         switch (operation) {
             case EXTEND -> writeInt64(ttlsMs, cart.getTtlMs());
             case TRANSFER -> writeInt64(newOwners, cart.getNewOwner());
-            case EXCHANGE -> addChannel();
+            case EXCHANGE -> {
+                addChannel();
+                keepsSeatCounts.writeByte(cart.keepsSeatCount() ? 1 : 0);
+            }
             case SCAN -> writeInt64(scannedEvents, cart.getScannedEvent());
             default -> {}
         }
@@ -173,6 +177,7 @@ final class CartColumns {
                 .setChannels(copyColumn(channels))
                 .setNewOwners(copyColumn(newOwners))
                 .setScannedEvents(copyColumn(scannedEvents))
+                .setKeepsSeatCounts(copyColumn(keepsSeatCounts))
                 .build();
     }
 

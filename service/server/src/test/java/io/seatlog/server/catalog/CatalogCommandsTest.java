@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.seatlog.catalog.CatalogCommand.Exchange;
+import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.Item;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
@@ -57,6 +58,17 @@ class CatalogCommandsTest {
 
         assertThat(error.needsRefusal(() -> true)).isFalse();
         assertThat(error.needsRefusal(() -> false)).isTrue();
+    }
+
+    @Test
+    void scopeCatalogReadsEventsButNoCarts() {
+        var organizer = new Caller("organizer", Set.of(Scope.CATALOG));
+        assertThat(CatalogCommands.selectScope(CatalogOperation.READ_EVENT, organizer))
+                .isEqualTo(Scope.CATALOG);
+        assertThat(CatalogCommands.selectScope(CatalogOperation.READ_CART, organizer))
+                .isEqualTo(Scope.READ);
+        assertThat(CatalogCommands.selectScope(CatalogOperation.READ_EVENT, SHOP))
+                .isEqualTo(Scope.READ);
     }
 
     private static InvalidInputException catchError(Exchange exchange, State state) {

@@ -18,6 +18,7 @@ import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.Section;
+import io.seatlog.command.Epoch;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -114,6 +115,24 @@ class EventSeatQueryTest {
         assertThat(findOwnership(7, 0, 5, 10_000))
                 .extracting(Ownership::getState, Ownership::getOwner, Ownership::getOperation, Ownership::getCartId)
                 .containsExactly(SeatState.SOLD, 44L, "transfer", 10L);
+    }
+
+    @Test
+    void exchangeArrivesWithItsRestriction() throws Exception {
+        replica.inventory.getCatalog().setClusterVersion(Epoch.SECOND_CLUSTER_VERSION);
+        for (int version = 1; version <= 2; version++) {
+            replica.executeCommand(
+                    3 * SECOND,
+                    new CatalogCommand.Exchange(9, 42, List.of(7L), version, "", SEAT)
+                            .withKeepsSeatCount(version == 2));
+        }
+        replica.advanceWatermark(3 * SECOND);
+
+        assertThat(readSeat(FailedCommands.FAILED_COMMANDS_RECENT).stream()
+                        .flatMap(batch -> CartColumnReader.listCatalogChanges(batch).stream()))
+                .allMatch(change -> change.getResponse().getStatus() == Status.OK)
+                .extracting(change -> change.getRequest().getExchange().getKeepsSeatCount())
+                .containsExactly(false, false, true);
     }
 
     @Test
