@@ -38,21 +38,30 @@ final class EmulatedNetwork implements Network {
 
     @Override
     public void addOutboundConnection(Channel connection, int peer) {
-        connection.pipeline().addFirst(new EmulatedConnection(getLink(peer), EmulatedConnection.Role.CONNECTING));
+        linksByStreamId.put(TunnelSegment.getHopId(peer), getLink(peer));
+        addHandler(connection, peer, EmulatedConnection.Role.CONNECTING);
     }
 
     @Override
     public void finishOutboundHandshake(Channel connection, int peer, long streamId) {
-        connection.pipeline().get(EmulatedConnection.class).finishHandshake();
+        EmulatedConnection handler = connection.pipeline().get(EmulatedConnection.class);
+        if (handler != null) {
+            handler.finishHandshake();
+        }
         addStream(connection, streamId, peer);
     }
 
     @Override
     public void finishInboundHandshake(Channel connection, Hello hello) {
-        connection
-                .pipeline()
-                .addFirst(new EmulatedConnection(getLink(hello.sender()), EmulatedConnection.Role.RECEIVER));
+        addHandler(connection, hello.sender(), EmulatedConnection.Role.RECEIVER);
         addStream(connection, hello.streamId(), hello.sender());
+    }
+
+    /** The datagrams of a tunnel are emulated at each hop. */
+    private void addHandler(Channel connection, int peer, EmulatedConnection.Role role) {
+        if (!(connection instanceof TunnelChannel)) {
+            connection.pipeline().addFirst(new EmulatedConnection(getLink(peer), role));
+        }
     }
 
     private EmulatedLink getLink(int sender) {

@@ -12,5 +12,6 @@ record Endpoint(
         EventLoops loops,
         FailureLog failureLog,
         PeerAddresses peerAddresses,
+        TunnelRouter tunnels,
         LongAdder sentDatagramBytes,
         SendQueueBudget budget) {}

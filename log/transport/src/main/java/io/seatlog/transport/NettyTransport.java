@@ -52,6 +52,7 @@ final class NettyTransport implements Transport {
                 loops,
                 new FailureLog(),
                 peerAddresses,
+                new TunnelRouter(peerAddresses, loops.getDatagramLoop()),
                 sentDatagramBytes,
                 sendQueueBudget);
         // The receiver may send as soon as the listener is bound, so the links must exist before that.

@@ -62,6 +62,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return isSilent;
     }
 
+    /** Whether the peer answers through other replicas. Its stream then expects no acknowledgments. */
+    boolean isTunneled() {
+        return connection instanceof TunnelChannel;
+    }
+
     InetSocketAddress getAddress() {
         return address;
     }
@@ -128,10 +133,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void sendHello(Channel channel) {
-        boolean isRemote = !TransportOptions.isLoopback(address);
-        if (endpoint.carrier() == Carrier.UDP || (endpoint.carrier() == Carrier.AUTO && isRemote)) {
+        if (endpoint.carrier().usesDatagrams(address)) {
             streamId = RANDOM.nextLong() | 1;
-        } else if (isRemote && !endpoint.loops().trySelectBbr(channel)) {
+        } else if (!TransportOptions.isLoopback(address) && !endpoint.loops().trySelectBbr(channel)) {
             endpoint.failureLog().logOnce("TCP BBR is not available, so packet loss will limit the peer throughput");
         }
         var _ = channel.writeAndFlush(Hello.encode(endpoint.options(), key.peer(), key.lane(), streamId));
@@ -140,7 +144,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf keepalives) throws IOException {
         checksWithoutKeepalive = 0;
-        if (!isEstablished || (stream == null && showsProgress(keepalives, context.channel()))) {
+        if (!isEstablished || isTunneled() || (stream == null && showsProgress(keepalives, context.channel()))) {
             silentChecks = 0;
         }
         if (isEstablished) {

@@ -1,7 +1,9 @@
 package io.seatlog.transport;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.seatlog.transport.Transport.Lane;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One lane to one peer: queues messages for the current connection, and replaces a closed or silent one. A silent
  * datagram stream stays in use until its replacement is ready, because after a cut or a pause it resumes at once.
+ * While TCP times out, the link also tries a tunnel, which needs only the direction towards the peer.
  */
 final class OutboundLink implements OutboundConnection.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(OutboundLink.class);
@@ -33,6 +36,9 @@ final class OutboundLink implements OutboundConnection.Owner {
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private volatile @Nullable OutboundConnection established;
     private @Nullable OutboundConnection connecting;
+
+    /** The open tunnel, which may be established. */
+    private @Nullable OutboundConnection tunnel;
 
     private volatile boolean isClosed;
 
@@ -83,7 +89,9 @@ final class OutboundLink implements OutboundConnection.Owner {
         isClosed = true;
         runOnEventLoop(() -> {
             queue.dropFramesBefore(System.nanoTime());
-            Stream.of(connecting, established).filter(Objects::nonNull).forEach(OutboundConnection::closeConnection);
+            Stream.of(connecting, tunnel, established)
+                    .filter(Objects::nonNull)
+                    .forEach(OutboundConnection::closeConnection);
         });
     }
 
@@ -98,9 +106,12 @@ final class OutboundLink implements OutboundConnection.Owner {
     public void onEstablished(OutboundConnection connection) {
         OutboundConnection replaced = established;
         established = connection;
-        connecting = null;
-        isReconnecting = false;
-        outageLog = new FailureLog();
+        if (!connection.isTunneled()) {
+            connecting = null;
+            isReconnecting = false;
+            outageLog = new FailureLog();
+            closeTunnel();
+        }
         if (replaced != null) {
             replaced.closeConnection();
         }
@@ -118,6 +129,7 @@ final class OutboundLink implements OutboundConnection.Owner {
             if (connecting != null) {
                 connecting.closeConnection();
             }
+            closeTunnel();
         } else {
             replaceConnection(connection);
         }
@@ -129,7 +141,7 @@ final class OutboundLink implements OutboundConnection.Owner {
 
     private boolean isHealthy() {
         OutboundConnection connection = established;
-        return connection != null && !connection.isSilent();
+        return connection != null && !connection.isSilent() && !connection.isTunneled();
     }
 
     /** Thread-safe. Messages that wait for a connection do not count, because less load would not shorten their wait. */
@@ -159,9 +171,37 @@ final class OutboundLink implements OutboundConnection.Owner {
                         attempt.channel().closeFuture().addListener(_ -> onClosed(connection, startNanos));
                     } else {
                         logUnreachable(address, attempt.cause().toString());
+                        if (attempt.cause() instanceof ConnectTimeoutException) {
+                            openTunnel(address);
+                        }
                         scheduleConnect(startNanos, false);
                     }
                 });
+    }
+
+    private void openTunnel(InetSocketAddress address) {
+        if (tunnel != null
+                || isHealthy()
+                || isClosed
+                || isPeerRemoved()
+                || !endpoint.carrier().usesDatagrams(address)) {
+            return;
+        }
+        var connection = new OutboundConnection(endpoint, key, address, this);
+        Channel channel = endpoint.tunnels().openTunnel(address, eventLoop, connection);
+        if (channel != null) {
+            tunnel = connection;
+            channel.closeFuture().addListener(_ -> {
+                tunnel = null;
+                onClosed(connection, System.nanoTime());
+            });
+        }
+    }
+
+    private void closeTunnel() {
+        if (tunnel != null) {
+            tunnel.closeConnection();
+        }
     }
 
     private void logUnreachable(InetSocketAddress address, String reason) {

@@ -25,7 +25,12 @@ final class PeerListener {
     private final Endpoint endpoint;
     private final Transport.Receiver receiver;
     private final Map<InetSocketAddress, DatagramListener> udpSockets = new ConcurrentHashMap<>();
+    private final Map<Long, InboundStream> streams = new ConcurrentHashMap<>();
     private final HandshakeLimiter handshakes = new HandshakeLimiter();
+
+    /** A datagram's source can be forged, so tunnels must not displace TCP connections. */
+    private final HandshakeLimiter tunnelHandshakes = new HandshakeLimiter();
+
     private final Map<LinkKey, Queue<Channel>> connections = new HashMap<>();
 
     PeerListener(Endpoint endpoint, Transport.Receiver receiver) {
@@ -45,11 +50,8 @@ final class PeerListener {
         if (endpoint.carrier() == Carrier.UDP || !TransportOptions.isLoopback(address)) {
             ChannelFuture udpBinding = bindUdpSocket(address).getBinding();
             requireBound("UDP", address, udpBinding);
-            if (address.getAddress().isAnyLocalAddress()) {
-                // The port is free. This socket would reply from an address that the kernel chooses, which senders
-                // and firewalls drop, so each address that peers connect to gets its own.
-                udpBinding.channel().close().awaitUninterruptibly();
-            }
+            endpoint.tunnels()
+                    .startRouting(udpBinding.channel(), address, loops.getHandshakeLoop(), this::startHandshake);
         }
         ChannelFuture binding = loops.createTcpServer()
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(16384, 65536, 262144))
@@ -63,12 +65,20 @@ final class PeerListener {
         requireBound("TCP", address, binding);
     }
 
+    /**
+     * A wildcard socket replies from an address that the kernel chooses, which senders and firewalls drop. So each address that
+     * peers connect to gets a socket of its own.
+     */
     private DatagramListener bindUdpSocket(InetSocketAddress address) {
         DatagramListener socket = udpSockets.get(address);
         if (socket == null || socket.getBinding().cause() != null) {
             EventLoops loops = endpoint.loops();
             socket = new DatagramListener(
-                    loop -> loops.createListeningUdpSocket(loop, endpoint.network()), loops.getDatagramLoop(), address);
+                    loop -> loops.createListeningUdpSocket(loop, endpoint.network()),
+                    loops.getDatagramLoop(),
+                    address,
+                    streams,
+                    endpoint.tunnels()::receivePacket);
             udpSockets.put(address, socket);
         }
         return socket;
@@ -89,12 +99,16 @@ final class PeerListener {
         }
         channel.pipeline().addLast(new InboundConnection(endpoint, this::finishHandshake, receiver));
         InetAddress host = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-        handshakes.addHandshake(channel, host, endpoint.peerAddresses().isPeerHost(host));
+        getLimiter(channel).addHandshake(channel, host, endpoint.peerAddresses().isPeerHost(host));
+    }
+
+    private HandshakeLimiter getLimiter(Channel channel) {
+        return channel instanceof TunnelChannel ? tunnelHandshakes : handshakes;
     }
 
     private void finishHandshake(
             Channel channel, Hello hello, Supplier<InboundStream> streamFactory, Runnable onReady) {
-        handshakes.removeHandshake(channel);
+        getLimiter(channel).removeHandshake(channel);
         boolean usesDatagrams = hello.streamId() != Hello.NO_STREAM;
         Queue<Channel> linkConnections = connections.computeIfAbsent(hello.getLinkKey(), _ -> new ArrayDeque<>());
         linkConnections.removeIf(connection -> !connection.isOpen());

@@ -36,7 +36,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class EmulationTest {
@@ -137,7 +136,6 @@ class EmulationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a handshake needs both directions of one link", withExceptions = AssertionError.class)
     void replicasThatStartInRingOfOneWayLinksReachEachOther() throws Exception {
         List<Node> nodes = new ArrayList<>();
         for (int self = 0; self < 3; self++) {
@@ -148,22 +146,25 @@ class EmulationTest {
             nodes.add(cluster.startNode(new RelayTransport(direct, self, 3)));
         }
 
-        for (int attempt = 0; attempt < 30; attempt++) {
-            nodes.get(0).transport().send(1, Lane.CONSENSUS, createMessage(20));
-            Thread.sleep(100);
+        for (int sender = 0; sender < 3; sender++) {
+            for (Lane lane : Lane.values()) {
+                for (int receiver : new int[] {(sender + 1) % 3, (sender + 2) % 3}) {
+                    nodes.get(sender).waitUntilConnected(receiver, nodes.get(receiver), lane);
+                }
+            }
         }
-
-        assertThat(nodes.get(1).inbox()).isNotEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void cutInEitherDirectionPreventsNewConnection(int blockedSender) throws Exception {
+    void cutInEitherDirectionPreventsNewConnectionWithoutOtherRoute(int blockedSender) throws Exception {
         NetworkEmulation emulation = createEmulation(0);
         emulation.setBlockedSenders(Set.of(blockedSender));
         Node receiver = startNode(0, Carrier.AUTO, emulation);
         Node sender = startNode(1, Carrier.AUTO, emulation);
-        startNode(2, Carrier.AUTO, createEmulation(0)).waitUntilConnected(1, sender, Lane.CONSENSUS);
+        NetworkEmulation withoutReplies = createEmulation(0);
+        withoutReplies.setBlockedSenders(Set.of(0));
+        startNode(2, Carrier.AUTO, withoutReplies).waitUntilConnected(1, sender, Lane.CONSENSUS);
         sender.transport().send(0, Lane.CONSENSUS, createMessage(20));
         assertThat(receiver.inbox().poll(500, TimeUnit.MILLISECONDS)).isNull();
         emulation.setBlockedSenders(Set.of());
