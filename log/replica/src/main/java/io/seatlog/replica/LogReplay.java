@@ -1,5 +1,6 @@
 package io.seatlog.replica;
 
+import com.google.common.collect.FluentIterable;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointStore;
 import io.seatlog.core.checkpoint.TableRestorer;
@@ -13,6 +14,7 @@ import io.seatlog.core.model.Seal;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.store.InstanceStore;
 import io.seatlog.storage.CorruptedStorageException;
+import io.seatlog.storage.WriteAheadLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class LogReplay {
     private final EnvelopeDecoder decoder;
     private final @Nullable TableRestorer table;
-    private final long truncatedThrough;
+    private final int firstReplicaCount;
     private final long seed;
     private ReplicaCore core;
     private boolean needsEarlierEpoch;
@@ -32,17 +34,17 @@ final class LogReplay {
 
     /**
      * @param config that of the first epoch
-     * @param maxStoreBytes the core gets no further instance once those above the checkpoint's watermark exceed this
+     * @param maxStoreBytes a core that {@link #needsEarlierEpoch} can drop no instance, so it gets no more than this
      */
     LogReplay(CoreConfig config, CheckpointStore checkpoints, long maxStoreBytes, long seed) {
         table = checkpoints.openSavedCheckpoint();
         CheckpointEvent.Saved saved = getSaved();
         this.seed = seed;
-        truncatedThrough = (saved == null ? 0 : saved.checkpoint().getLogWatermark()) - Proposal.STALENESS_BOUND_MICROS;
         availableBytes = maxStoreBytes;
         core = new ReplicaCore(
                 saved == null ? config : config.enterEpoch(saved.snapshot().epochState()), saved, seed);
-        decoder = new EnvelopeDecoder(config.getReplicaCount());
+        firstReplicaCount = config.getReplicaCount();
+        decoder = new EnvelopeDecoder(firstReplicaCount);
     }
 
     /** Returns the checkpoint that the log continues, whose parts can be read after {@link #checkComplete}. */
@@ -60,7 +62,7 @@ final class LogReplay {
 
     /** Whether the state at the start of the last epoch is in no snapshot yet, but may follow from the earlier records. */
     boolean needsEarlierEpoch() {
-        return needsEarlierEpoch;
+        return needsEarlierEpoch || hasOverflowed();
     }
 
     LogPosition getEnd() {
@@ -73,7 +75,7 @@ final class LogReplay {
     }
 
     /** Whether the core lacks instances that did not fit. It must not start then. */
-    boolean hasOverflowed() {
+    private boolean hasOverflowed() {
         return availableBytes < 0;
     }
 
@@ -96,8 +98,7 @@ final class LogReplay {
             startEpoch(record);
         }
         for (Message message : record.messages()) {
-            if (message instanceof Message.Payload(Proposal proposal)
-                    && proposal.id().timestamp() > truncatedThrough) {
+            if (message instanceof Message.Payload(Proposal proposal) && needsEarlierEpoch) {
                 availableBytes -= InstanceStore.getByteCount(proposal);
             } else if (message instanceof Message.MembershipState state
                     && state.limits().getMaximum() > 0) {
@@ -129,6 +130,15 @@ final class LogReplay {
                 || (lastEpochNumber == core.getConfig().getEpoch().number() + 1
                         && core.isDecidedThrough(seal.getEndMicros()));
         core = new ReplicaCore(core.getConfig().enterEpoch(seal), null, seed);
+    }
+
+    /** See {@link ReplicaCore#finishReplay}. */
+    boolean finishReplay(WriteAheadLog log) {
+        long epochNumber = lastEpochNumber;
+        var recordDecoder = new EnvelopeDecoder(firstReplicaCount);
+        return core.finishReplay(FluentIterable.from(log.viewRecords())
+                .transform(recordDecoder::decode)
+                .filter(record -> record.epoch().number() == epochNumber));
     }
 
     /** An unexplained failure is not damage: a bug in the replay would move the files of every replica aside. */

@@ -33,6 +33,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -384,6 +385,7 @@ public final class Replica implements CommandLog, AutoCloseable {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
         }
         workers.forEach(Worker::requestStop);
+        storage.log().cancelReading();
         // The log thread may be blocked in a sync.
         pendingSubmissions.abortSubmissions();
         workers.forEach(Worker::awaitStop);
@@ -402,6 +404,9 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     /** Stops like a failure on one of its own threads: for a corruption that another reader of the state has found. */
     public void stopAfterFailure(Throwable cause) {
+        if (cause instanceof CancellationException && isClosed.get()) {
+            return;
+        }
         heapReserve.set(null);
         try {
             pipeline.stopAdmission();

@@ -107,8 +107,8 @@ public record ReplicaStorage(
     }
 
     /**
-     * Like {@link #open(Disk, PositionMarker, CoreConfig, int, long)}, for a log of any length. One that exceeds the instance
-     * store's limit is first executed on {@code stateMachine}, and the start then restores the resulting snapshot.
+     * Like {@link #open(Disk, PositionMarker, CoreConfig, int, long)}, also for a log that spans two epochs. That
+     * is first executed on {@code stateMachine}, and the start then restores the resulting snapshot.
      */
     public static ReplicaStorage open(
             Disk disk,
@@ -120,7 +120,7 @@ public record ReplicaStorage(
         return open(disk, marker, config, segmentBytes, seed, stateMachine, new ExecutionListener() {});
     }
 
-    /** @param replayListener observes the execution of a log that exceeds the instance store's limit */
+    /** @param replayListener observes the execution of a log that spans two epochs */
     public static ReplicaStorage open(
             Disk disk,
             PositionMarker marker,
@@ -135,7 +135,7 @@ public record ReplicaStorage(
         return storage != null ? storage : open(disk, marker, config, segmentBytes, seed);
     }
 
-    /** Returns null if the log was too long. */
+    /** Returns null if the log had to be executed. */
     private static @Nullable ReplicaStorage openOrAdvanceSnapshot(
             Disk disk,
             PositionMarker marker,
@@ -153,9 +153,7 @@ public record ReplicaStorage(
         if (!replayed.needsExecution) {
             return replayed.storage;
         }
-        LOGGER.info(
-                "The log spans two epochs, or needs more than its {} MiB of the heap; executing it before the start",
-                maxStoreBytes >> 20);
+        LOGGER.info("The log spans two epochs; executing it before the start");
         replayed.storage.log.close();
         // Any later use of replayed would keep its core's instances and its restored table on the heap.
         CheckpointStore checkpoints = replayed.storage.checkpoints;
@@ -244,6 +242,11 @@ public record ReplicaStorage(
             config.heap().storedLimits().checkTable(replay.getRestoredTableBytes());
         });
         replay.checkComplete();
+        if (replay.finishReplay(log)) {
+            LOGGER.info(
+                    "The log needs more than its {} MiB of the heap; the executor will read it from the disk",
+                    config.heap().maxStoreBytes() >> 20);
+        }
         ReplicaCore core = replay.getCore();
         PositionMarker.Value value = marker.readValue();
         // A log without the marked segment continues another history, so reaching the position proves nothing.
@@ -259,7 +262,7 @@ public record ReplicaStorage(
         return new Replayed(
                 new ReplicaStorage(core, log, snapshotStore, checkpoints, marker),
                 saved,
-                replay.hasOverflowed() || replay.needsEarlierEpoch(),
+                replay.needsEarlierEpoch(),
                 replay.getExecutableMicros());
     }
 

@@ -12,7 +12,11 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
+import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.CheckpointStore;
+import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.Executor;
+import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
@@ -23,7 +27,9 @@ import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.StoredLimits;
 import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.results.ReplayExecutor;
 import io.seatlog.core.protocol.runtime.Output;
+import io.seatlog.storage.WriteAheadLog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +38,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,7 +74,7 @@ class HeapLimitTest {
     @Test
     void replaysLogOfManyTimesTheStoreLimitWithinThatLimit() {
         stored.startProcess();
-        // The second round continues the snapshot of the first.
+        // The second round continues the log of the first.
         for (int round = 1; round <= 2; round++) {
             logCommands(500);
 
@@ -93,7 +98,6 @@ class HeapLimitTest {
     }
 
     @Test
-    @Tag("slow")
     void longLogIsKeptWhileTheListenerHasNotWrittenIt() {
         stored.startProcess();
         logCommands(500);
@@ -103,16 +107,14 @@ class HeapLimitTest {
                 return watermarkMicros == 0;
             }
         };
-        assertThatThrownBy(() -> ReplicaStorage.open(
-                        stored.disk,
-                        stored.marker,
-                        config,
-                        StoredReplica.SEGMENT_BYTES,
-                        1,
-                        new CommandCounter(),
-                        failingListener))
-                .hasMessageContaining("the execution listener has not stored its commands within 10 s");
+        var counter = new CommandCounter();
 
+        ReplicaStorage.open(
+                        stored.disk, stored.marker, config, StoredReplica.SEGMENT_BYTES, 1, counter, failingListener)
+                .log()
+                .close();
+
+        assertThat(counter.commandCount).isZero();
         var reportedCount = new AtomicInteger();
         var listener = new ExecutionListener() {
             @Override
@@ -168,9 +170,13 @@ class HeapLimitTest {
     void refusesSnapshotThatDoesNotFitAndOpensItWithALargerHeap() {
         stored.startProcess();
         logCommands(500);
-        ReplicaStorage.open(stored.disk, stored.marker, config, StoredReplica.SEGMENT_BYTES, 1, new CommandCounter())
-                .log()
-                .close();
+        CheckpointStore checkpoints = stored.storage.checkpoints();
+        var executor = new ReplayExecutor(config, new CommandCounter(), new ExecutionListener() {}, checkpoints, null);
+        WriteAheadLog.read(
+                stored.disk, record -> executor.replayRecord(new EnvelopeDecoder(3).decode(record), timestamp));
+        checkpoints.runTask(
+                new CheckpointTask.Save(executor.sealCheckpoint(), CheckpointTask.Save.Condition.NONE),
+                WritePace.URGENT);
 
         assertOnlyLargerHeapOpens("the snapshot in the data directory");
     }
@@ -257,8 +263,7 @@ class HeapLimitTest {
         CoreConfig smallConfig = new ReplicaOptions(new UUID(0, 1), 3, 0, Path.of("unused"))
                 .createCoreConfig(
                         new HeapBudget(0, MAX_STORE_BYTES, 0, 1000, 0).withStoredLimits(new StoredLimits(3000, 3000)));
-        assertThatThrownBy(() -> ReplicaStorage.open(
-                        stored.disk, stored.marker, smallConfig, StoredReplica.SEGMENT_BYTES, 1, new CommandCounter()))
+        assertThatThrownBy(() -> openAndExecute(smallConfig))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContainingAll(expectedMessage, "-Xmx");
 
@@ -268,6 +273,17 @@ class HeapLimitTest {
         assertThat(core.getStatus().metrics())
                 .containsEntry(Metric.DECIDED_WATERMARK_MICROS, timestamp)
                 .containsEntry(Metric.DISK_LOST, 0L);
+    }
+
+    private void openAndExecute(CoreConfig startConfig) {
+        var counter = new CommandCounter();
+        var core = ReplicaStorage.open(stored.disk, stored.marker, startConfig, StoredReplica.SEGMENT_BYTES, 1, counter)
+                .core();
+        core.setTime(1, timestamp + STEP_MICROS);
+        core.start();
+        var executor = new Executor(startConfig, counter, new ExecutionListener() {}, _ -> {});
+        executor.setStoredThrough(timestamp);
+        core.takeOutput().executorInputs().forEach(executor::addInput);
     }
 
     private static Replica startReplica(ReplicaOptions options, long maxTableBytes) {

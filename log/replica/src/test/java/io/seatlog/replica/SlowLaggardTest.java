@@ -164,7 +164,7 @@ class SlowLaggardTest {
         return replicas.get(index).getStatus().metrics().get(metric);
     }
 
-    private static List<InetSocketAddress> findFreeAddresses() throws IOException {
+    static List<InetSocketAddress> findFreeAddresses() throws IOException {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         try (var first = new ServerSocket(0, 1, loopback);
                 var second = new ServerSocket(0, 1, loopback);

@@ -46,6 +46,12 @@ final class Segment {
                 .putInt(endOffset);
     }
 
+    Segment copy() {
+        var copy = new Segment(fileIndex, id, capacityBytes, startOffset);
+        copy.endOffset = endOffset;
+        return copy;
+    }
+
     boolean isFormat1() {
         return id >>> Integer.SIZE == 0;
     }

@@ -50,6 +50,13 @@ final class SegmentReader {
                 .forEachOrdered(records -> records.forEach(consumer));
     }
 
+    /** Returns the records up to the segment's {@code endOffset}. */
+    List<byte[]> readRecords() {
+        List<byte[]> records = new ArrayList<>();
+        replay(false, records::add);
+        return records;
+    }
+
     /** Replays every complete group, and sets the segment's {@code endOffset} and {@code retainUntil}. */
     private void replay(boolean isLast, Consumer<byte[]> consumer) {
         long fileBytes = disk.getSize(segment.getFileName());

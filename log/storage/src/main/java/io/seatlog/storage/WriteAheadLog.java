@@ -3,6 +3,7 @@ package io.seatlog.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.FluentIterable;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -10,6 +11,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 
 /**
@@ -32,6 +34,7 @@ public final class WriteAheadLog implements AutoCloseable {
     private final GroupBuffer group;
     private final FailureLatch failureLatch = new FailureLatch("the write-ahead log");
     private final Deque<Segment> segments = new ArrayDeque<>();
+    private volatile boolean isReadingCancelled;
     private int segmentBytes;
     private boolean closed = true;
 
@@ -94,6 +97,26 @@ public final class WriteAheadLog implements AutoCloseable {
             writeManifest();
         }
         closed = false;
+    }
+
+    /**
+     * Returns the records so far, which are read from the disk at each iteration. Another thread may iterate while this one writes,
+     * until the next truncation. After {@link #cancelReading}, an iteration throws CancellationException.
+     */
+    public Iterable<byte[]> viewRecords() {
+        return FluentIterable.from(segments.stream().map(Segment::copy).toList())
+                .transformAndConcat(segment -> new SegmentReader(disk, segment).readRecords())
+                .transform(record -> {
+                    if (isReadingCancelled) {
+                        throw new CancellationException("the log is being closed");
+                    }
+                    return record;
+                });
+    }
+
+    /** Thread-safe. */
+    public void cancelReading() {
+        isReadingCancelled = true;
     }
 
     /** Returns the ID of the segment that is being written. Only logs that continue this history ever contain it. */

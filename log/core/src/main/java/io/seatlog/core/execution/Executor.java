@@ -45,6 +45,7 @@ public final class Executor {
 
     private static final long MAX_CAPTURE_CREDIT_BYTES = 16 << 20;
     private static final int PREPARED_BYTES_DIVISOR = 4;
+    private static final int LOGGED_BYTES_DIVISOR = 8;
 
     private final StateMachine stateMachine;
     private final CommandApplier applier;
@@ -167,6 +168,7 @@ public final class Executor {
                 fence.advanceKnown(known.through());
                 graph.advanceKnown(fence.getKnownThrough());
             }
+            case ExecutorInput.ReadLog log -> executeLog(log);
             case ExecutorInput.StartEpoch start -> startEpoch(start.seal(), start.hasState());
             case ExecutorInput.RetryQueued(long sequence, Batch commands, long timestamp) ->
                 queueJoiner.addAttempt(
@@ -221,6 +223,15 @@ public final class Executor {
             queueJoiner.watchNewAttempts(_ -> false);
         }
         reportProgress();
+    }
+
+    private void executeLog(ExecutorInput.ReadLog log) {
+        long maxBytes = config.heap().maxStoreBytes() / LOGGED_BYTES_DIVISOR;
+        new LoggedInstances(config.getReplicaCount(), maxBytes, inputs -> {
+                    inputs.forEach(this::addInput);
+                    executeReadyInstances();
+                })
+                .feedInstances(log);
     }
 
     private void reportProgress() {

@@ -2,7 +2,9 @@ package io.seatlog.core.execution;
 
 import io.seatlog.command.Batch;
 import io.seatlog.command.Results;
+import io.seatlog.core.message.Envelope;
 import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.TimestampVector;
@@ -20,6 +22,9 @@ public sealed interface ExecutorInput {
 
     /** Every instance that {@code through} covers and that can still commit has been {@link Proposed}. */
     record Known(TimestampVector through) implements ExecutorInput {}
+
+    /** Stands for the inputs of all instances with {@code timestamps}, which the {@code records} of the current epoch decide. */
+    record ReadLog(Iterable<Envelope> records, Interval timestamps) implements ExecutorInput {}
 
     /** A peer's result sums start at {@code origin}, and only sums with the same origin can be compared. */
     record RaiseSumOrigin(long origin) implements ExecutorInput {}

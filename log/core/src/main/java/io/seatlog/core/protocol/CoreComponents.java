@@ -27,6 +27,7 @@ import io.seatlog.core.protocol.catchup.CatchUp;
 import io.seatlog.core.protocol.catchup.CatchUpMonitor;
 import io.seatlog.core.protocol.catchup.CheckpointTracker;
 import io.seatlog.core.protocol.catchup.Compaction;
+import io.seatlog.core.protocol.catchup.ReplayLimit;
 import io.seatlog.core.protocol.catchup.SnapshotFetcher;
 import io.seatlog.core.protocol.catchup.SnapshotSender;
 import io.seatlog.core.protocol.clock.ClusterClock;
@@ -89,6 +90,7 @@ final class CoreComponents {
     final CatchUpMonitor catchUpMonitor;
     final ExecutorFeed feed;
     final Compaction compaction;
+    final ReplayLimit replayLimit;
     final Submissions submissions;
     final ClusterLoad load;
     final Readiness readiness;
@@ -236,6 +238,8 @@ final class CoreComponents {
         inbox = new Inbox(
                 config.getEpoch().listReplicas().size(), heap.getMaxDeferredBytes(), dispatcher::handleEnvelope);
         snapshots.loadCheckpoint(saved);
+        replayLimit = new ReplayLimit(
+                heap, store, saved == null ? 0 : saved.checkpoint().getWatermark());
     }
 
     void replayRecord(Envelope record) {
@@ -252,6 +256,7 @@ final class CoreComponents {
                 case Message.Removed(Seal seal) -> retirement.restoreRemoval(seal);
                 default -> store.applyRecord(message);
             }
+            replayLimit.onReplayed(message);
             if (message instanceof Payload(Proposal proposal) && proposal.id().coordinator() == self) {
                 allocator.restoreState(new ProposerState(proposal.id().timestamp(), proposal.initialDeps(), 0));
             }

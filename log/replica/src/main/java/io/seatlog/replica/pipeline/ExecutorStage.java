@@ -148,7 +148,7 @@ final class ExecutorStage implements Stage<QueuedInputs> {
     static long countProposalBytes(List<ExecutorInput> inputs) {
         long byteCount = 0;
         for (ExecutorInput input : inputs) {
-            if (input instanceof ExecutorInput.RestoreSnapshot) {
+            if (input instanceof ExecutorInput.RestoreSnapshot || input instanceof ExecutorInput.ReadLog) {
                 return 0;
             }
             if (input instanceof ExecutorInput.Proposed proposed) {

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the gap-free prefix of each coordinator's proposals, and their decisions, from the instance store to the executor. */
 public final class ExecutorFeed {
@@ -29,6 +30,7 @@ public final class ExecutorFeed {
     private final Queue<Consumer<Flushed>> flushListeners = new ArrayDeque<>();
     private long highestProposalTimestamp;
     private long highestPredecessorTimestamp;
+    private ExecutorInput.@Nullable ReadLog droppedInstances;
     private boolean isPaused;
     private boolean hasRestoredSnapshot;
     private long restoredWatermark;
@@ -163,7 +165,18 @@ public final class ExecutorFeed {
         }
     }
 
+    /** {@code log} has instances that the store has dropped. They precede all others, and follow the snapshot. */
+    public void setDroppedInstances(ExecutorInput.ReadLog log) {
+        droppedInstances = log;
+    }
+
     void feedProposals(long limit) {
+        if (droppedInstances != null) {
+            outbox.sendToExecutor(droppedInstances);
+            highestProposalTimestamp = droppedInstances.timestamps().through();
+            Arrays.fill(fedThrough, highestProposalTimestamp);
+            droppedInstances = null;
+        }
         long previousMinimum = findMinimumFed();
         boolean hasAdvanced = false;
         for (int coordinator = 0; coordinator < fedThrough.length; coordinator++) {
