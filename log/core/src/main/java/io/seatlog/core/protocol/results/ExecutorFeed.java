@@ -31,6 +31,7 @@ public final class ExecutorFeed {
     private long highestProposalTimestamp;
     private long highestPredecessorTimestamp;
     private ExecutorInput.@Nullable ReadLog droppedInstances;
+    private long droppedThrough;
     private boolean isPaused;
     private boolean hasRestoredSnapshot;
     private long restoredWatermark;
@@ -58,9 +59,9 @@ public final class ExecutorFeed {
         return hasRestoredSnapshot;
     }
 
-    /** Whether the executor has yet to report the state of the last snapshot. A large one takes many seconds. */
+    /** Whether the executor has yet to report the state of the last snapshot or long log. A large one takes many seconds. */
     public boolean isRestoring() {
-        return progress.watermark() < restoredWatermark;
+        return progress.watermark() < Math.max(restoredWatermark, droppedThrough);
     }
 
     /** Returns the executed watermark, or that of the snapshot which is being restored. */
@@ -173,8 +174,9 @@ public final class ExecutorFeed {
     void feedProposals(long limit) {
         if (droppedInstances != null) {
             outbox.sendToExecutor(droppedInstances);
-            highestProposalTimestamp = droppedInstances.timestamps().through();
-            Arrays.fill(fedThrough, highestProposalTimestamp);
+            droppedThrough = droppedInstances.timestamps().through();
+            highestProposalTimestamp = droppedThrough;
+            Arrays.fill(fedThrough, droppedThrough);
             droppedInstances = null;
         }
         long previousMinimum = findMinimumFed();
