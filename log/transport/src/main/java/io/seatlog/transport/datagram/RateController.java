@@ -8,6 +8,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RateController {
     private static final double MIN_BYTES_PER_SECOND = 100e3;
+
+    /** Replaces that minimum while the queue of a slow path overflows, since the streams of all peers can share it. */
+    private static final double MIN_OVERFLOW_BYTES_PER_SECOND = 15e3;
+
+    /** Below this, a sample has too few datagrams for the usual rules. See journal/slow-links-stay-congested.md. */
+    private static final double MAX_SLOW_BYTES_PER_SECOND = 400e3;
+
     private static final long SAMPLE_NANOS = 100_000_000;
     private static final long MIN_DELAY_CHANGE_NANOS = 3_000_000;
     private static final long BASE_DELAY_PERIOD_NANOS = 30_000_000_000L;
@@ -18,6 +25,9 @@ final class RateController {
      */
     private static final long INTERRUPTION_NANOS = 45_000_000;
 
+    /** Replaces that interval between two acknowledgments that both show a queue, which can drop most of a slow stream. */
+    private static final long QUEUED_INTERRUPTION_NANOS = 500_000_000;
+
     /** A queue that outlasts this much backing off is other traffic's, and yielding to it would starve the stream. */
     private static final long FOREIGN_QUEUE_NANOS = 1_500_000_000;
 
@@ -26,7 +36,7 @@ final class RateController {
 
     private static final double MIN_INCREASE = 0.02;
 
-    /** After congestion the limit doubles per step up to this fraction of the proven rate, before small steps follow. */
+    /** After congestion the limit doubles per step, or grows fourfold after an overflow, up to this fraction of the proven rate, before small steps follow. */
     private static final double REGAINED_FRACTION = 0.8;
 
     private static final double PROVEN_RATE_RETENTION = 0.9;
@@ -60,6 +70,11 @@ final class RateController {
     private double lossRatio;
     private long changeNanos;
     private long lastReceiveNanos;
+    private long lastReceivedBytes;
+    private boolean isQueued;
+    private boolean wasSlowAndQueued;
+    private boolean hasYieldedToQueue;
+    private boolean hasOverflowed;
     private @Nullable Acknowledgment sampleStart;
 
     // One-way delays include the offset between the two clocks, so only their differences have a meaning.
@@ -103,12 +118,17 @@ final class RateController {
         return lossRatio;
     }
 
+    /** Whether the path is too slow for repair symbols, which would then cause more loss and delay than they repair. */
+    boolean isSaturated() {
+        return hasYieldedToQueue && bytesPerSecond < MAX_SLOW_BYTES_PER_SECOND;
+    }
+
     /** Takes acknowledgments in the order of their {@code sentBytes}. */
     void addAcknowledgment(Acknowledgment latest, long nowNanos) {
         long delayNanos = latest.leastDelayNanos();
         updateBaseDelay(delayNanos, nowNanos);
-        boolean isInterrupted = latest.receiveNanos() - lastReceiveNanos > INTERRUPTION_NANOS;
-        lastReceiveNanos = latest.receiveNanos();
+        isQueued = delayNanos - baseDelayNanos > RatePolicy.URGENT.maxQueueNanos();
+        boolean isInterrupted = detectInterruption(latest);
         if (isInterrupted || latest.sendNanos() - changeNanos < 0) {
             startSample(null, Long.MAX_VALUE);
             return;
@@ -130,6 +150,18 @@ final class RateController {
             changeNanos = isChanged ? nowNanos : changeNanos;
             startSample(isChanged ? null : latest, isChanged ? Long.MAX_VALUE : secondHalfDelayNanos);
         }
+    }
+
+    private boolean detectInterruption(Acknowledgment latest) {
+        long intervalNanos = latest.receiveNanos() - lastReceiveNanos;
+        long pacingNanos = (long) (Datagram.MAX_BYTES * 1e9 / Math.min(bytesPerSecond, sampledBytesPerSecond));
+        long maxNanos = isQueued && wasSlowAndQueued ? QUEUED_INTERRUPTION_NANOS : INTERRUPTION_NANOS;
+        wasSlowAndQueued = isQueued
+                && latest.receivedBytes() - lastReceivedBytes
+                        < MAX_SLOW_BYTES_PER_SECOND * Acknowledgment.INTERVAL_NANOS / 1e9;
+        lastReceiveNanos = latest.receiveNanos();
+        lastReceivedBytes = latest.receivedBytes();
+        return intervalNanos > pacingNanos + maxNanos;
     }
 
     private long getSampleNanos() {
@@ -169,9 +201,13 @@ final class RateController {
         long sampleNanos = Math.min(last.sendNanos() - first.sendNanos(), 2 * SAMPLE_NANOS);
         queuedNanos = hasQueue ? queuedNanos + sampleNanos : 0;
         boolean isOwnQueue = hasQueue && queuedNanos < policy.graceNanos() + FOREIGN_QUEUE_NANOS;
-        if (hasHeavyLoss || isGrowing || (isOwnQueue && !isDraining)) {
+        boolean isOverflowing = isQueued
+                && deliveryRate < MAX_SLOW_BYTES_PER_SECOND
+                && lostBytes > policy.maxLossRatio() * sentBytes
+                && lossRatio > policy.maxLossRatio();
+        if (hasHeavyLoss || isOverflowing || isGrowing || (isOwnQueue && !isDraining)) {
             congestedNanos = Math.min(congestedNanos + sampleNanos, 2 * policy.graceNanos());
-            return congestedNanos >= policy.graceNanos() && decreaseRate(deliveryRate);
+            return congestedNanos >= policy.graceNanos() && decreaseRate(deliveryRate, isOverflowing);
         }
         congestedNanos = Math.max(0, congestedNanos - sampleNanos / 8);
         if (!hasQueue) {
@@ -180,11 +216,16 @@ final class RateController {
         return !isDraining && increaseRate(sendRate, deliveryRate);
     }
 
-    /** At most to a third, so that one outage or a paused receiver does not reset the limit. */
-    private boolean decreaseRate(double deliveryRate) {
+    /** Without an overflow at most to a third, so that one outage or a paused receiver does not reset the limit. */
+    private boolean decreaseRate(double deliveryRate, boolean isOverflowing) {
         congestedBytesPerSecond = isBackingOff ? congestedBytesPerSecond : bytesPerSecond;
         double target = policy.decreaseFactor() * Math.min(deliveryRate, bytesPerSecond);
-        bytesPerSecond = Math.max(target, Math.max(bytesPerSecond / 3, MIN_BYTES_PER_SECOND));
+        double minimum = isOverflowing
+                ? MIN_OVERFLOW_BYTES_PER_SECOND
+                : Math.max(bytesPerSecond / 3, Math.min(bytesPerSecond, MIN_BYTES_PER_SECOND));
+        bytesPerSecond = Math.max(target, minimum);
+        hasYieldedToQueue = isQueued;
+        hasOverflowed = isOverflowing;
         isProbing = false;
         // Only congestion that recurs makes the steps small. One episode is often just a busy receiver.
         increase = isBackingOff ? increase : Math.max(MIN_INCREASE, increase * policy.increaseRetention());
@@ -208,7 +249,7 @@ final class RateController {
         if (bytesPerSecond >= ceiling) {
             return false;
         }
-        double regained = Math.min(2 * bytesPerSecond, REGAINED_FRACTION * provenBytesPerSecond);
+        double regained = Math.min((hasOverflowed ? 4 : 2) * bytesPerSecond, REGAINED_FRACTION * provenBytesPerSecond);
         bytesPerSecond = Math.min(Math.max(regained, bytesPerSecond * (isProbing ? 2 : 1 + increase)), ceiling);
         increase = Math.min(policy.increaseGrowth() * increase, policy.maxIncrease());
         return true;

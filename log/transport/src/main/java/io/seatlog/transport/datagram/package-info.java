@@ -7,7 +7,7 @@
  *
  * <p>CONSENSUS may send 30 MB/s from the start, which covers one replica that proposes 400,000 commands/s. BULK starts
  * at 3 MB/s, and doubles about once per round trip. A sender backs off at a queue of 15 ms or a loss of 8% on BULK, and
- * at 100 ms or 15% for 0.8 s on CONSENSUS. After 3 s without an acknowledgment it keeps sending, but retransmits
+ * at 100 ms or 15% for 0.8 s on CONSENSUS. On an overflowing path, it goes down to 15 KB/s, without repairs. After 3 s without an acknowledgment it keeps sending, but retransmits
  * nothing from that time.
  */
 @NullMarked

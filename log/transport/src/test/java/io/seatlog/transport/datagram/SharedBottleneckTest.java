@@ -34,7 +34,6 @@ class SharedBottleneckTest {
     }
 
     @Test
-    @ExpectedToFail("journal/slow-links-stay-congested.md")
     void congestionEndsOnPathBelowSumOfMinimumRates() throws ProtocolException {
         congestionEndsWithinFiveSecondsOfOverload(280_000);
     }
@@ -52,6 +51,49 @@ class SharedBottleneckTest {
     @Test
     void repairSymbolsDoNotCongestPathBelowSumOfMinimumRates() throws ProtocolException {
         repairSymbolsOfSmallMessagesDoNotCongestPath(280_000);
+    }
+
+    /** At its lowest limit, a stream's own pacing must not look like an interrupted path, which would keep it there. */
+    @Test
+    void streamsDeliverTheirBacklogOnVerySlowPath() throws ProtocolException {
+        path.bottleneckBytesPerSecond = 150_000;
+        writeMessages(CONTROL_MESSAGE_BYTES, 24, 3_000);
+        writeMessages(1_000, 8, 3_000);
+        writeMessages(CONTROL_MESSAGE_BYTES, 24, 5_000);
+
+        assertThat(writeMessages(CONTROL_MESSAGE_BYTES, 24, 12_000)).isLessThan(0.2);
+        path.runMillis(500);
+        assertThat(streams).allMatch(stream -> stream.deliveredBytes == stream.writtenBytes);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/slow-links-stay-congested.md", withExceptions = AssertionError.class)
+    void transferDelaysNoUrgentMessageByOneSecondAtShallowBuffer() throws ProtocolException {
+        path.bottleneckBytesPerSecond = 5e6;
+        path.bufferNanos = 30 * SimulatedPath.MILLISECOND;
+        path.new Stream(StreamPolicy.BACKGROUND).writeMessage(1L << 40);
+        streams.getFirst().writeConsensusTraffic(10);
+
+        path.runMillis(13_000);
+
+        assertThat(streams.getFirst().getExtraDelayMillis(1)).isLessThan(1_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/slow-links-stay-congested.md", withExceptions = AssertionError.class)
+    void streamSlowsDownForPolicerThatPassesBursts() throws ProtocolException {
+        path.bottleneckBytesPerSecond = 5e6;
+        path.bufferNanos = 2 * SimulatedPath.MILLISECOND;
+        streams.getFirst().writeMessage(1L << 40);
+
+        for (int period = 0; period < 125; period++) {
+            path.lossRatio = 0;
+            path.runMillis(20);
+            path.lossRatio = 1;
+            path.runMillis(60);
+        }
+
+        assertThat(path.offeredBytes / 10).isLessThan(10_000_000);
     }
 
     /** Writes to each stream once per {@code intervalMillis}, and returns the share of the bytes that the path dropped. */
