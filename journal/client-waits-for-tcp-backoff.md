@@ -10,6 +10,12 @@ Another independent tester (a model) broke it twice. On an uplink of 2 to 3 KB/s
 commands that had executed within 24 s ended as unknown. And one successful probe early in an outage brought back the delay, at 28 s. It was undone, since
 unknown outcomes are worse than the delay.
 
-**Still open.** A fixed limit of 10 s would likewise interrupt every batch that needs longer on a slow link. Untried: open a second stream, and keep the first.
+A fixed limit of 10 s would likewise interrupt every batch that needs longer on a slow link.
 
-**Test.** `StreamTimeoutTest.replacesConnectionAfterTenSecondsIfTheLinkDropsPackets` is expected to fail.
+**Fix.** The client no longer decides whether the link is dead or slow. After 10 s of silence it opens a standby stream on a new connection, and replaces that every 10 s. If the old stream answers first, the standby is cancelled.
+If the standby does, it takes over and the open commands are hedged, but the old stream stays open for their answers. Nothing changes with the default timeout.
+
+**Cost.** On a link that is only slow, a handshake per replica every 10 s, and a second copy of the commands if a standby gets through.
+
+**Tests.** In `StreamTimeoutTest`, `replacesConnectionAfterTenSecondsIfTheLinkDropsPackets` was expected to fail. `keepsSlowConnection` forbade a new connection, and now requires the old one's answer instead.
+`repeatsCommandOnNewConnectionAfterLongOutage` and `acceptsAnswerOfSlowConnectionAfterItsReplacement` are new.

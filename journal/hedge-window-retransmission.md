@@ -19,8 +19,12 @@ A limit of 250 ms after a fast round left 5.1 s in the new test.
 **Cost.** A round that only seems fast allows about four more rounds on a shared uplink. With bursts at about 70% of a shared 1 Mbit/s, on busy
 cores, the client sent about as many bytes as before, and commands missed 5 s with and without the fix.
 
-**Left open.** A window whose first round has a retransmission still pauses fully, as do those with many slow rounds in a row. In virtual time, with
+**Left open in 0.5.0.** A window whose first round had a retransmission still paused fully, as did those with many slow rounds in a row. In virtual time, with
 one in 600 hedges retransmitted, 16 of 16 runs missed 5 s before and none after; with one in 300, 16 before and 5 after.
 
+**The second fix.** Pauses protect a shared uplink, but a round's duration cannot tell that from loss. The connections' rates can: on a shared uplink, the one with the backlog delivers at least as much as any other.
+So rounds have no pause while another replica gives twice as many answers as the slow one, plus the size of its oldest batch, which may be in transit. An overload is exempt, since credits then set the rates.
+It was tested in virtual time only. `SlowUplinkTest`, with its shared uplinks, passes unchanged.
+
 **Tests.** `SlowLinkBacklogTest.hedgesBacklogDespiteRetransmissions` (6.4 to 7.0 s without the fix) and `HedgePauseTest`.
-`hedgesBacklogIfEveryRoundHasARetransmission` is expected to fail.
+`hedgesBacklogIfEveryRoundHasARetransmission` fails without the second fix.

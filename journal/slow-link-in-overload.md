@@ -20,7 +20,9 @@ In virtual time, two things miss 5 s:
   as the slowest answers of an overload on processes do, commands take 5.2 s. With 2.2 s they meet the bound.
 - With answers after 2.2 s and other links that carry 5,000 commands/s each, a load of 8,000/s took up to 8.3 s.
 
-No fix was tried. Earlier or unpaced hedges would add to the overload, as in the [hedge storm](hedge-storm.md).
+**The second fix** is for the first of those. Where the replica reports a commit latency above `attemptTimeout`, commands on a slow link are hedged earlier by the excess, and at most by a quarter. They are the same hedges,
+through the same window, so it adds no [storm](hedge-storm.md). The slowest command now takes 4.8 s. With that rule only during refusals, the last commands of the overload still took 5.2 s.
+It was tested in virtual time only. The second case was not retried.
 
 **Tests.** `SlowLinkBacklogTest.hedgesBacklogInAnOverload` and `sendsNoHedgeInAnOverloadForCommandsThatWaitInTheReplica`.
-`hedgesBacklogIfOverloadedReplicasAnswerAfter2700Millis` shows the first case, and is expected to fail.
+`hedgesBacklogIfOverloadedReplicasAnswerAfter2700Millis` fails without the second fix.

@@ -57,7 +57,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
         replicas = new ReplicaSet(options, order, scheduler, channels, this);
         policy = new RetryPolicy(options, replicas, shortages, random);
         sendQueue = new SendQueue(options, replicas, shortages, this::refuseCommands);
-        hedger = new Hedger(replicas, shortages, policy, sendQueue, scheduler.getTimeNanos());
+        hedger = new Hedger(replicas, shortages, policy, sendQueue);
     }
 
     /** Callable from any thread. */
@@ -125,14 +125,22 @@ final class Dispatcher implements ReplicaConnection.Listener {
                     nowNanos, sendQueue.hasWaitingCommands(), shortages.getSilenceExtensionNanos(nowNanos));
             hedgeIfFaulty(replica, nowNanos);
             if (!shortages.hasShortage(nowNanos)) {
-                hedger.hedgeAttempts(replica, attemptTimeoutNanos, nowNanos);
+                long minAgeNanos =
+                        replica.isBacklogged(nowNanos) ? computeEarlyHedgeNanos(replica) : attemptTimeoutNanos;
+                hedger.hedgeAttempts(replica, minAgeNanos, nowNanos);
             } else if (replica.health.isReady()) {
                 replica.sendDeliveryPingIfDue(nowNanos);
-                hedger.hedgeAttempts(replica, attemptTimeoutNanos, nowNanos);
+                hedger.hedgeAttempts(replica, computeEarlyHedgeNanos(replica), nowNanos);
             }
         }
         publishReadiness(nowNanos);
         processDueWork(nowNanos);
+    }
+
+    /** A hedge from a slow link must still commit elsewhere, so it starts earlier where that takes longer than attemptTimeout. */
+    private long computeEarlyHedgeNanos(ReplicaConnection replica) {
+        long excessNanos = Math.max(0, replica.getCommitLatencyNanos() - attemptTimeoutNanos);
+        return attemptTimeoutNanos - Math.min(excessNanos, attemptTimeoutNanos / 4);
     }
 
     private void publishReadiness(long nowNanos) {
@@ -160,7 +168,12 @@ final class Dispatcher implements ReplicaConnection.Listener {
     }
 
     @Override
-    public void onResults(ReplicaConnection replica, ByteString message) {
+    public void onStreamReplaced(ReplicaConnection replica) {
+        hedger.hedgeAttempts(replica, 0, scheduler.getTimeNanos());
+    }
+
+    @Override
+    public void onResults(ReplicaConnection replica, ByteString message, boolean isCurrentStream) {
         try {
             results.decodeMessage(message);
         } catch (IOException exception) {
@@ -168,9 +181,11 @@ final class Dispatcher implements ReplicaConnection.Listener {
             return;
         }
         long nowNanos = scheduler.getTimeNanos();
-        replica.recordMessage(results.getState(), nowNanos);
+        if (isCurrentStream) {
+            replica.recordMessage(results.getState(), nowNanos);
+        }
         if (results.getResultCount() > 0) {
-            hedger.recordAnswers(results.getResultCount(), nowNanos);
+            replica.answerRate.recordAnswers(results.getResultCount(), nowNanos);
             synchronized (handler) {
                 handler.onGroupStart();
                 handleAnswers(replica, nowNanos);

@@ -52,7 +52,7 @@ final class HedgeWindow {
     }
 
     /**
-     * The same if the original's replica is silent. Rounds then have no pause and at least double, so that a failover
+     * The same if the original's replica is silent, or its own link is the bottleneck. Rounds then have no pause and at least double, so that a failover
      * ends on any link.
      */
     long getUnpacedCapacity(long minLimit, long nowNanos) {

@@ -1,6 +1,5 @@
 package io.seatlog.client.internal;
 
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,26 +10,16 @@ import org.jspecify.annotations.Nullable;
  * See journal/hedge-window.md.
  */
 final class Hedger {
-    private static final double ANSWER_DECAY_NANOS = (double) TimeUnit.SECONDS.toNanos(1);
-
     private final ReplicaSet replicas;
     private final ShortageDetector shortages;
     private final RetryPolicy policy;
     private final SendQueue sendQueue;
-    private double recentAnswerCount;
-    private long lastAnswerNanos;
 
-    Hedger(ReplicaSet replicas, ShortageDetector shortages, RetryPolicy policy, SendQueue sendQueue, long nowNanos) {
+    Hedger(ReplicaSet replicas, ShortageDetector shortages, RetryPolicy policy, SendQueue sendQueue) {
         this.replicas = replicas;
         this.shortages = shortages;
         this.policy = policy;
         this.sendQueue = sendQueue;
-        lastAnswerNanos = nowNanos;
-    }
-
-    void recordAnswers(int answerCount, long nowNanos) {
-        recentAnswerCount = computeAnswersPerSecond(nowNanos) + answerCount;
-        lastAnswerNanos = nowNanos;
     }
 
     /** Hedges the attempts on {@code source} that are at least {@code minAgeNanos} old, until the windows are full. */
@@ -46,8 +35,9 @@ final class Hedger {
                 sendQueue.addTransmission(supersedeCommands(source, attempt, Long.MAX_VALUE, nowNanos), nowNanos);
                 continue;
             }
-            ReplicaConnection target = selectTarget(source, attempt, nowNanos);
-            long capacity = target == null ? 0 : getCapacity(source, target, nowNanos);
+            boolean isPaced = isPaced(source, attempt, nowNanos);
+            ReplicaConnection target = selectTarget(source, attempt, isPaced, nowNanos);
+            long capacity = target == null ? 0 : getCapacity(target, isPaced, nowNanos);
             if (target == null || capacity == 0) {
                 break;
             }
@@ -57,10 +47,7 @@ final class Hedger {
             Transmission hedge = supersedeCommands(source, attempt, capacity, nowNanos);
             if (!hedge.isObsolete(nowNanos)) {
                 target.prepareHedge(
-                        hedge.indexes.cardinality(),
-                        source.health.isReady(),
-                        (long) computeAnswersPerSecond(nowNanos),
-                        nowNanos);
+                        hedge.indexes.cardinality(), isPaced, (long) computeAnswersPerSecond(nowNanos), nowNanos);
                 sendQueue.sendAttempt(hedge, target, nowNanos);
             }
         }
@@ -80,7 +67,8 @@ final class Hedger {
                 && replicas.hasReadyUntriedReplica(0);
     }
 
-    private @Nullable ReplicaConnection selectTarget(ReplicaConnection source, Attempt attempt, long nowNanos) {
+    private @Nullable ReplicaConnection selectTarget(
+            ReplicaConnection source, Attempt attempt, boolean isPaced, long nowNanos) {
         long excludedReplicas =
                 replicas.hasReadyUntriedReplica(attempt.triedReplicas) ? attempt.triedReplicas : source.bit;
         // Before attemptTimeout, hedges wait for the window of the best replica instead of filling all windows.
@@ -92,19 +80,35 @@ final class Hedger {
                         && target.canSend()
                         // No hedge overtakes the backlog of a working replica unless some message has.
                         && (!source.health.isReady() || target.hasDeliveryAfter(attempt.sentNanos))
-                        && (!skipsFullWindows || getCapacity(source, target, nowNanos) > 0));
+                        && (!skipsFullWindows || getCapacity(target, isPaced, nowNanos) > 0));
     }
 
     /** The uplink has carried the last second's commands, so a failover under steady load takes one round. */
-    private long getCapacity(ReplicaConnection source, ReplicaConnection target, long nowNanos) {
+    private long getCapacity(ReplicaConnection target, boolean isPaced, long nowNanos) {
         long answersPerSecond = (long) computeAnswersPerSecond(nowNanos);
-        return source.health.isReady()
+        return isPaced
                 ? target.getHedgeWindow().getPacedCapacity(answersPerSecond, nowNanos)
                 : target.getHedgeWindow().getUnpacedCapacity(answersPerSecond, nowNanos);
     }
 
+    private boolean isPaced(ReplicaConnection source, Attempt attempt, long nowNanos) {
+        return source.health.isReady() && !hasOwnBottleneck(source, attempt, nowNanos);
+    }
+
+    /** On a shared uplink, a connection with a backlog delivers at least as much as any other. */
+    private boolean hasOwnBottleneck(ReplicaConnection source, Attempt oldest, long nowNanos) {
+        double sourceRate = source.answerRate.computeAnswersPerSecond(nowNanos) + oldest.indexes.length;
+        return !shortages.hasShortage(nowNanos)
+                && replicas.connections.stream()
+                        .anyMatch(other -> other.answerRate.computeAnswersPerSecond(nowNanos) > 2 * sourceRate);
+    }
+
     private double computeAnswersPerSecond(long nowNanos) {
-        return recentAnswerCount * StrictMath.exp((lastAnswerNanos - nowNanos) / ANSWER_DECAY_NANOS);
+        double answersPerSecond = 0;
+        for (ReplicaConnection replica : replicas.connections) {
+            answersPerSecond += replica.answerRate.computeAnswersPerSecond(nowNanos);
+        }
+        return answersPerSecond;
     }
 
     /** Moves up to {@code maxCommandCount} unanswered commands from {@code attempt} to the returned hedge. */

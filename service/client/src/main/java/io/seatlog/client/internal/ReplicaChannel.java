@@ -28,6 +28,6 @@ public interface ReplicaChannel {
 
     Stream openStream(StreamListener listener);
 
-    /** Makes the next stream use a new connection. */
+    /** Makes the next stream use a new connection. Open streams continue. */
     void resetConnection();
 }

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaConnection {
     interface Listener {
         /** @param results an encoded ResultBatch */
-        void onResults(ReplicaConnection replica, ByteString results);
+        void onResults(ReplicaConnection replica, ByteString results, boolean isCurrentStream);
+
+        /** Another stream follows. The attempts on {@code replica} may still be answered. */
+        void onStreamReplaced(ReplicaConnection replica);
 
         /** No further answer will come for the attempts on {@code replica}. */
         void onStreamClosed(ReplicaConnection replica);
@@ -30,6 +33,11 @@ public final class ReplicaConnection {
     private static final long IDLE_PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_STREAM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
+    /** After this silence, TCP retransmits too rarely to notice a repaired link in time, so a second connection is tried. */
+    private static final long STANDBY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final String REPLACEMENT_REASON = "another stream has replaced it";
+
     /** The index in {@link ClientOptions#endpoints}, or a higher one for a new member. */
     public final int index;
 
@@ -39,6 +47,7 @@ public final class ReplicaConnection {
     final ReplicaHealth health = new ReplicaHealth();
     final RoundTripEstimator roundTrip = new RoundTripEstimator();
     final AttemptTable attempts = new AttemptTable();
+    final AnswerRate answerRate;
     /** Per outstanding unary call, the task that hedges it. */
     final Set<Runnable> unaryHedges = new LinkedHashSet<>();
 
@@ -56,6 +65,10 @@ public final class ReplicaConnection {
     private final long originNanos;
 
     private @Nullable Stream stream;
+    private @Nullable Stream standby;
+    private @Nullable Stream replaced;
+    private long standbyDueNanos;
+    private long replacedUntilNanos;
     private @Nullable String accessDenial;
     private HedgeWindow hedgeWindow;
     private long reconnectNanos;
@@ -91,6 +104,8 @@ public final class ReplicaConnection {
         streamTimeoutNanos = Math.max(options.requestTimeout().toNanos(), MIN_STREAM_TIMEOUT_NANOS);
         attemptTimeoutNanos = options.attemptTimeout().toNanos();
         reconnectNanos = scheduler.getTimeNanos();
+        standbyDueNanos = reconnectNanos;
+        answerRate = new AnswerRate(reconnectNanos);
         originNanos = reconnectNanos - 1;
         deliveredThroughNanos = originNanos;
         linkDelayEndNanos = originNanos;
@@ -247,6 +262,9 @@ public final class ReplicaConnection {
             return;
         }
         silence.recordTick(nowNanos);
+        if (nowNanos - replacedUntilNanos >= 0) {
+            cancelReplacedStream();
+        }
         if (silence.isPingOverdue(streamTimeoutNanos)) {
             // TCP takes minutes to notice that its peer has lost power.
             closeStream("the replica does not read or answer");
@@ -254,6 +272,8 @@ public final class ReplicaConnection {
         } else if (health.isReachable() && detectSilence(nowNanos, silenceExtensionNanos)) {
             LOGGER.log(Level.DEBUG, "{0} is silent", endpoint);
             health.recordUnreachable(nowNanos);
+        } else if (silence.isPingOverdue(STANDBY_DELAY_NANOS) && nowNanos - standbyDueNanos >= 0) {
+            openStandby(nowNanos);
         } else if (silence.isPingDue(nowNanos, getPingIntervalNanos(hasWaitingCommands))) {
             sendPing(nowNanos);
         }
@@ -303,27 +323,55 @@ public final class ReplicaConnection {
     }
 
     private void openStream(long nowNanos) {
+        selectStream(new OpenStream().stream, nowNanos);
+        sendPing(nowNanos);
+    }
+
+    private void selectStream(Stream newStream, long nowNanos) {
         usedCredits = 0;
         hedgeWindow = new HedgeWindow(nowNanos);
-        stream = channel.openStream(new ReplicaChannel.StreamListener() {
-            @Override
-            public void onResults(ByteString results) {
-                listener.onResults(ReplicaConnection.this, results);
-            }
+        stream = newStream;
+    }
 
-            @Override
-            public void onClosed(String reason) {
-                accessDenial = null;
-                closeStream(reason);
-            }
+    private void openStandby(long nowNanos) {
+        cancelStandby("the replica does not answer");
+        standbyDueNanos = nowNanos + STANDBY_DELAY_NANOS;
+        channel.resetConnection();
+        standby = new OpenStream().stream;
+        standby.sendCommands(CommandBatch.newBuilder()
+                .setPing(nowNanos - originNanos)
+                .build()
+                .toByteString());
+    }
 
-            @Override
-            public void onAccessDenied(String reason) {
-                accessDenial = reason;
-                closeStream(reason);
-            }
-        });
-        sendPing(nowNanos);
+    private void cancelStandby(String reason) {
+        if (standby != null) {
+            standby.cancelStream(reason);
+            standby = null;
+        }
+    }
+
+    /** The silent stream may only be slow, so it stays open for its answers. Of two such streams, the older has sent more. */
+    private void promoteStandby(Stream promoted) {
+        long nowNanos = scheduler.getTimeNanos();
+        if (replaced == null) {
+            replaced = stream;
+            replacedUntilNanos = nowNanos + streamTimeoutNanos;
+        } else {
+            Objects.requireNonNull(stream).cancelStream(REPLACEMENT_REASON);
+        }
+        standby = null;
+        stream = null;
+        health.recordUnreachable(nowNanos);
+        listener.onStreamReplaced(this);
+        selectStream(promoted, nowNanos);
+    }
+
+    private void cancelReplacedStream() {
+        if (replaced != null) {
+            replaced.cancelStream(REPLACEMENT_REASON);
+            replaced = null;
+        }
     }
 
     void closeStream(String reason) {
@@ -331,10 +379,53 @@ public final class ReplicaConnection {
             LOGGER.log(Level.DEBUG, "Stream to {0} closed: {1}", endpoint, reason);
             stream.cancelStream(reason);
             stream = null;
+            cancelStandby(reason);
+            cancelReplacedStream();
             long nowNanos = scheduler.getTimeNanos();
             reconnectNanos = nowNanos + POLL_INTERVAL_NANOS;
             health.recordUnreachable(nowNanos);
             listener.onStreamClosed(this);
+        }
+    }
+
+    /** Passes on the events of a stream according to its current role. */
+    private final class OpenStream implements ReplicaChannel.StreamListener {
+        final Stream stream = channel.openStream(this);
+
+        @Override
+        public void onResults(ByteString results) {
+            if (stream.equals(standby)) {
+                promoteStandby(stream);
+            } else if (isCurrent()) {
+                cancelStandby("the replica has answered");
+            }
+            listener.onResults(ReplicaConnection.this, results, isCurrent());
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            closeWithDenial(reason, null);
+        }
+
+        @Override
+        public void onAccessDenied(String reason) {
+            closeWithDenial(reason, reason);
+        }
+
+        private void closeWithDenial(String reason, @Nullable String denial) {
+            if (isCurrent()) {
+                accessDenial = denial;
+                closeStream(reason);
+            } else if (stream.equals(standby)) {
+                cancelStandby(reason);
+                standbyDueNanos = scheduler.getTimeNanos() + POLL_INTERVAL_NANOS;
+            } else {
+                cancelReplacedStream();
+            }
+        }
+
+        private boolean isCurrent() {
+            return stream.equals(ReplicaConnection.this.stream);
         }
     }
 }

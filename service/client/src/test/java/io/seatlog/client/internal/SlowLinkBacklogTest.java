@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The link to the nearest replica becomes far slower than the load. The other links have no bandwidth limit. */
 @Tag("slow")
@@ -61,7 +60,6 @@ class SlowLinkBacklogTest {
     }
 
     @Test
-    @ExpectedToFail("journal/hedge-window-retransmission.md")
     void hedgesBacklogIfEveryRoundHasARetransmission() {
         hedgesBacklogDespiteRetransmissions(5);
     }
@@ -107,7 +105,6 @@ class SlowLinkBacklogTest {
 
     /** Replica processes answer this late in an overload. The hedge follows attemptTimeout, and then takes that time too. */
     @Test
-    @ExpectedToFail("journal/slow-link-in-overload.md")
     void hedgesBacklogIfOverloadedReplicasAnswerAfter2700Millis() {
         hedgesBacklogInAnOverloadWithSlowAnswers(2_700);
     }

@@ -6,8 +6,8 @@ import io.seatlog.api.Status;
 import io.seatlog.client.internal.VirtualClient.Result;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a client with a requestTimeout of 60 s replaces a silent connection. */
 class StreamTimeoutTest {
@@ -16,7 +16,6 @@ class StreamTimeoutTest {
 
     /** TCP's retransmission timer then exceeds 5 s, so only a new connection notices a repair in time. */
     @Test
-    @ExpectedToFail(value = "a dead link looks like a slow one", withExceptions = AssertionError.class)
     void replacesConnectionAfterTenSecondsIfTheLinkDropsPackets() {
         client.replicas.forEach(FakeReplica::pauseProcess);
         client.runLoad(10_100);
@@ -24,7 +23,6 @@ class StreamTimeoutTest {
         assertThat(client.first.resetCount).isOne();
     }
 
-    /** In the test above, a failure of this assertion would count as the expected one. */
     @Test
     void keepsSilentConnectionForTenSeconds() {
         client.replicas.forEach(FakeReplica::pauseProcess);
@@ -41,6 +39,39 @@ class StreamTimeoutTest {
         client.scheduler.runTasksFor(45_000);
 
         assertThat(client.results).extracting(Result::status).containsExactly(Status.OK);
-        assertThat(client.replicas).allMatch(replica -> replica.resetCount == 0);
+        assertThat(client.results.get(0).latencyMillis()).isLessThan(40_300);
+    }
+
+    /** The lost messages stand for those that TCP retransmits too late. */
+    @Test
+    void repeatsCommandOnNewConnectionAfterLongOutage() {
+        client.replicas.forEach(replica -> replica.uplink = (batch, delivery) -> {});
+        client.sendCommand();
+        client.scheduler.runTasksFor(29_000);
+
+        client.replicas.forEach(replica -> replica.uplink = (batch, delivery) -> delivery.run());
+        client.scheduler.runTasksFor(3_000);
+
+        assertThat(client.results).extracting(Result::status).containsExactly(Status.OK);
+    }
+
+    /** A new connection answers at once, but each one needs 25 s for the command, and delays its later messages. */
+    @Test
+    void acceptsAnswerOfSlowConnectionAfterItsReplacement() {
+        for (FakeReplica replica : client.replicas) {
+            var blockedResetCount = new AtomicInteger(-1);
+            replica.uplinkDelayNanos = batch -> {
+                if (batch.getPing() == 0) {
+                    blockedResetCount.set(replica.resetCount);
+                }
+                return blockedResetCount.get() == replica.resetCount ? TimeUnit.SECONDS.toNanos(25) : 0;
+            };
+        }
+
+        client.sendCommand();
+        client.scheduler.runTasksFor(25_500);
+
+        assertThat(client.first.resetCount).isPositive();
+        assertThat(client.results).extracting(Result::status).containsExactly(Status.OK);
     }
 }
