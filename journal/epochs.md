@@ -85,5 +85,5 @@ One thing still grows: a member that is down during a change, or whose executor 
 - **A reader ignored the cluster version.** After a finalization it would have replayed changes by the old rules, and only its own release can stop that.
   A connected reader that is too old now blocks the finalization, and any other stops when it hears of it.
 - **The second build had lost its difference.** Its proxy forwarded the new `createBatchProcessor`, which bypassed its `execute`.
-- **Open:** the second build replaces only the voters' state machine. Its reader claims version 2, but cannot load such a backup and stays `STARTING`.
-  So no test takes a reader across a change of format.
+- **The second build replaced only the voters' state machine,** so its reader could not load the new format and stayed `STARTING`. Readers now use it too, and
+  `RollingUpgradeTest.upgradedReaderFollowsTheFinalizationAndLoadsTheNewFormat` takes one across the change.

@@ -13,6 +13,8 @@ have opened a log that is already too long.
 
 **Cost.** Such a start reads the log three times and saves a snapshot. The feed lacks the commands in that snapshot.
 
+Since 0.6.0, [the executor reads such a log after the start](start-waits-for-long-log.md).
+
 **Rerun.** The same script passed all ten rounds.
 
 **Test.** `HeapLimitTest.replaysLogOfManyTimesTheStoreLimitWithinThatLimit`.

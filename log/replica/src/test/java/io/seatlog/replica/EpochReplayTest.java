@@ -1,5 +1,6 @@
 package io.seatlog.replica;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -185,6 +186,22 @@ class EpochReplayTest {
 
         assertThatThrownBy(() -> replayLogs("replica"))
                 .hasMessageContaining("has served in epoch 2, but its files do not determine");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/start-waits-for-long-log.md", withExceptions = AssertionError.class)
+    void logOfTwoEpochsDoesNotDelayTheStart() {
+        writeLog("replica", EpochReplayTest::startSecondEpoch);
+        var recorder = new EpochRecorder();
+
+        try (var disk = new FileDisk(directory.resolve("replica"))) {
+            CoreConfig config = createOptions("replica").createCoreConfig();
+            ReplicaStorage.open(disk, new MemoryMarker(), config, SEGMENT_BYTES, 1, recorder)
+                    .log()
+                    .close();
+        }
+
+        assertThat(recorder.numbers).isEmpty();
     }
 
     private static LogWriter startSecondEpoch(LogWriter log) {

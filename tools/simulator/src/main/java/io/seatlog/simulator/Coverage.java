@@ -29,6 +29,8 @@ final class Coverage {
         AMBIGUOUS_HISTORY,
         /** A sample in which a replica's instance store had reached its limit. */
         FULL_STORE,
+        /** A start whose executor reads instances from the log, since they exceeded the instance store. */
+        LONG_LOG,
         /** A saved checkpoint that continues an earlier one with a delta. */
         INCREMENTAL_CHECKPOINT,
         /** A saved checkpoint whose request IDs are in the log. */

@@ -190,6 +190,9 @@ final class ReplicaProcess extends SimulatedProcess {
     @Override
     void observeExecutorInput(ExecutorInput input) {
         checkers.onExecutorInput(machine.index, input);
+        if (input instanceof ExecutorInput.ReadLog) {
+            checkers.coverage.addCount(Coverage.Event.LONG_LOG, 1);
+        }
     }
 
     private SimulatedTransport createTransport() {
