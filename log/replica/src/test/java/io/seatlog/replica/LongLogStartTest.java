@@ -145,7 +145,7 @@ class LongLogStartTest {
                 new CommandCounter(gate),
                 Transports.create(new TransportOptions(clusterId, 0, index, addresses)),
                 new ExecutionListener() {
-                    /** Prevents a checkpoint that would shorten the log. */
+                    // Prevents a checkpoint that would shorten the log.
                     @Override
                     public boolean requestDurability(long watermarkMicros) {
                         return index > 0 || mayExecute.isDone();

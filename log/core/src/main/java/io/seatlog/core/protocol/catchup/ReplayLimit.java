@@ -8,6 +8,7 @@ import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.core.protocol.store.Instance;
 import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the instance store during the replay of a long log, by dropping decided instances as if they had executed. The executor
@@ -37,10 +38,8 @@ public final class ReplayLimit {
             if (store.getRetainedBytes() > heap.maxStoreBytes()) {
                 dropInstances();
             }
-        } else if (message instanceof Message.Commit commit
-                && store.getInstance(commit.id()) instanceof Instance instance
-                && instance.proposal.seal() != null) {
-            sealMicros = Math.min(sealMicros, instance.timestamp);
+        } else if (message instanceof Message.Commit commit && isSeal(store.getInstance(commit.id()))) {
+            sealMicros = Math.min(sealMicros, commit.id().timestamp());
         } else if (store.getRetainedBytes() > nextCheckBytes) {
             dropInstances();
         }
@@ -49,6 +48,10 @@ public final class ReplayLimit {
     /** Returns the timestamps that are neither in the checkpoint nor in the store. Valid until the start. */
     public Interval getDroppedTimestamps() {
         return new Interval(checkpointWatermark, store.getDiscardedThrough() > 0 ? 0 : store.getTruncatedThrough());
+    }
+
+    private static boolean isSeal(@Nullable Instance instance) {
+        return instance != null && instance.proposal.seal() != null;
     }
 
     /** Keeps as much for the peers' pulls as a running replica does. */
