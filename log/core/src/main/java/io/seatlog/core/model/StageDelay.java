@@ -16,9 +16,20 @@ public record StageDelay(long totalMicros, long queueingMicros, long weightedMic
         this(totalMicros, queueingMicros, queueingMicros);
     }
 
-    /** Returns this delay with the weight of an executor's. */
+    /** Returns this delay as an executor's, which has no weight before {@link #countExecutorDelay}. */
     public StageDelay weightAsExecutor() {
-        return new StageDelay(totalMicros, queueingMicros, queueingMicros / EXECUTOR_DIVISOR);
+        return new StageDelay(totalMicros, queueingMicros, 0);
+    }
+
+    /** Returns this delay with at least the weight of an executor's delay of {@code micros}, or of {@link #queueingMicros} if less. */
+    public StageDelay countExecutorDelay(long micros) {
+        long executorMicros = Math.min(micros, queueingMicros) / EXECUTOR_DIVISOR;
+        return new StageDelay(totalMicros, queueingMicros, Math.max(weightedMicros, executorMicros));
+    }
+
+    /** Returns this delay without the part of an executor's that has no weight. */
+    public StageDelay keepWeightedPart() {
+        return new StageDelay(getSyncLatencyMicros() + weightedMicros, weightedMicros);
     }
 
     /** Returns the part that remains at any load. */

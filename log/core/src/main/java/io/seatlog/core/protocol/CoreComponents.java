@@ -146,7 +146,7 @@ final class CoreComponents {
         compaction = new Compaction(config, store, feed, checkpoints, snapshotSender, detector, clock, outbox);
         submissions = new Submissions(
                 Math.min(config.maxBatchCommands(), config.heap().getMaxBatchCommands()), clock, counters);
-        load = new ClusterLoad(config, detector, clock);
+        load = new ClusterLoad(config, store, detector, clock);
         var tableLimit = new TableLimit(config, detector, feed, clock);
         catchUp = new CatchUp(store, detector, snapshotFetcher, backlogLimit, tableLimit, clock, outbox);
         comparison = new ResultComparison(config, feed, rejoin, clock, outbox, this::onComparisonChanged);

@@ -9,14 +9,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The executor of R2 works through a backlog of seconds, which delays none of its votes. */
+/** The executor of R2 works through a backlog of seconds. That delays none of its votes, but its instance store has no room. */
 class LaggingQuorumTest extends Scenario {
     private static final int RETRY_COUNT = 500;
 
     @BeforeEach
     void startLaggard() {
         startCluster(new Settings().setAdmissionHeadroom(RETRY_COUNT));
-        var delay = new StageDelay(4 * SECOND, 4 * SECOND).weightAsExecutor();
+        var delay = new StageDelay(4 * SECOND, 4 * SECOND).weightAsExecutor().countExecutorDelay(4 * SECOND);
         getReplica(R2).runStep(core -> core.setDelays(delay, _ -> 0));
     }
 

@@ -1,5 +1,6 @@
 package io.seatlog.core.protocol.admission;
 
+import com.google.common.collect.Comparators;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.LoadReport;
 import io.seatlog.core.model.CoreConfig;
@@ -8,6 +9,7 @@ import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.liveness.Peer;
 import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,16 +23,30 @@ public final class ClusterLoad {
     /** A replica whose delay is this many times a quorum's is faulty, and the others do not slow down for it. */
     private static final int OUTLIER_FACTOR = 4;
 
+    /** The weight of an executor that is too far behind to serve. */
+    private static final long MIN_LAGGARD_MICROS = Timeouts.MAX_QUEUE_DELAY / 4;
+
+    private static final Comparator<StageDelay> BY_TOTAL = Comparator.comparingLong(StageDelay::totalMicros);
+
     private final CoreConfig config;
     private final int quorumSize;
+    private final InstanceStore store;
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final List<StageDelay> delays = new ArrayList<>();
+
+    /** Per peer, until when it counts as down for {@link #findNeededExecutor}, because it has not served since its silence. */
+    private final long[] returningUntil;
+
+    private StageDelay measuredDelay = StageDelay.NONE;
+
+    /** {@link #measuredDelay} with the weight of this replica's executor, as the heartbeats report it. */
     private StageDelay ownDelay = StageDelay.NONE;
     private IntToLongFunction linkDelayMicros = _ -> 0;
     private long ownRate;
     private long totalRate;
     private long quorumDelayMicros;
+    private long neededExecutorMicros;
     private long queueingMicros;
     private long weightedMicros;
     private boolean isAheadOfLaggard;
@@ -39,17 +55,33 @@ public final class ClusterLoad {
     private long syncDelayUpdatedAt;
     private long linksSaturatedUntil;
 
-    public ClusterLoad(CoreConfig config, FailureDetector detector, ClusterClock clock) {
+    public ClusterLoad(CoreConfig config, InstanceStore store, FailureDetector detector, ClusterClock clock) {
         quorumSize = config.thresholds().getQuorumSize();
         this.config = config;
+        returningUntil = new long[config.getReplicaCount()];
+        this.store = store;
         this.detector = detector;
         this.clock = clock;
     }
 
     public void setOwnDelays(StageDelay stageDelay, IntToLongFunction newLinkDelayMicros) {
-        ownDelay = stageDelay;
+        measuredDelay = stageDelay;
+        weighOwnDelay();
         detector.setOwnSyncLatencyMicros(stageDelay.getSyncLatencyMicros());
         linkDelayMicros = newLinkDelayMicros;
+    }
+
+    /** An executor counts only as far as a needed one is late too, or as its backlog threatens this replica's votes. */
+    private void weighOwnDelay() {
+        ownDelay = measuredDelay.countExecutorDelay(Math.max(neededExecutorMicros, computeExcessMicros()));
+    }
+
+    /** Returns the part of a backlog that fills the last quarter of the instance store. A full store ends the votes. */
+    private long computeExcessMicros() {
+        long storeBytes = Math.max(1, store.getRetainedBytes());
+        long maxBytes = config.heap().maxStoreBytes();
+        long excessBytes = storeBytes > maxBytes ? storeBytes : Math.max(0, storeBytes - maxBytes / 4 * 3);
+        return Math.round((double) measuredDelay.queueingMicros() * excessBytes / storeBytes);
     }
 
     public long getOwnDelayMicros() {
@@ -112,25 +144,22 @@ public final class ClusterLoad {
 
     /** Returns the delay from which a replica counts as faulty. */
     long getOutlierMicros() {
-        return Timeouts.TARGET_QUEUE_DELAY + OUTLIER_FACTOR * quorumDelayMicros;
+        return computeOutlierMicros(quorumDelayMicros);
+    }
+
+    private static long computeOutlierMicros(long quorumMicros) {
+        return Timeouts.TARGET_QUEUE_DELAY + OUTLIER_FACTOR * quorumMicros;
     }
 
     /** @param elapsedMicros limits each rise: no wait grows faster than time passes, but a pause of this process looks so */
     void updateEstimates(long newOwnRate, long syncWaitMicros, long elapsedMicros) {
         ownRate = newOwnRate;
-        totalRate = ownRate;
-        delays.clear();
-        delays.add(ownDelay);
-        for (Peer peer : detector.getPeers()) {
-            Heartbeat heartbeat = peer.heartbeat;
-            if (heartbeat != null && peer.isHeard(clock.getMonotonicMicros())) {
-                totalRate += heartbeat.load().commandRate();
-                delays.add(estimatePeerDelay(peer, heartbeat));
-            }
-        }
-        delays.sort(Comparator.comparingLong(StageDelay::totalMicros));
-        quorumDelayMicros = Math.min(
-                delays.get(Math.min(quorumSize, delays.size()) - 1).totalMicros(), quorumDelayMicros + elapsedMicros);
+        StageDelay needed = collectReports();
+        neededExecutorMicros = needed.queueingMicros();
+        weighOwnDelay();
+        delays.sort(Comparator.comparingLong(delay -> delay.keepWeightedPart().totalMicros()));
+        long voteDelayMicros = delays.get(Math.min(quorumSize, delays.size()) - 1).keepWeightedPart().totalMicros();
+        quorumDelayMicros = Math.min(Math.max(needed.totalMicros(), voteDelayMicros), quorumDelayMicros + elapsedMicros);
         // A report is up to two syncs old, so a peer that is as late as this replica is assumed to be so for the same
         // cause.
         long[] syncLatencies = delays.stream()
@@ -139,12 +168,15 @@ public final class ClusterLoad {
                 .sorted()
                 .toArray();
         updateSyncDelay(syncLatencies[Math.min(quorumSize, delays.size()) - 1], syncWaitMicros, elapsedMicros);
-        StageDelay longest = StageDelay.NONE;
+        StageDelay longest = needed.weightAsExecutor().countExecutorDelay(neededExecutorMicros);
+        long outlierMicros = computeOutlierMicros(Math.min(voteDelayMicros, quorumDelayMicros));
+        long laggardMicros = longest.weightedMicros();
         for (int index = 0; index < delays.size(); index++) {
             StageDelay delay = delays.get(index);
             // A minority's executors delay only their own clients, who hedge. See journal/slow-executors.md.
-            if (index < quorumSize || (delay.totalMicros() < getOutlierMicros() && !delay.isAtExecutor())) {
-                longest = longest.takeMaximum(delay);
+            if (index < quorumSize || (delay.keepWeightedPart().totalMicros() < outlierMicros && !delay.isAtExecutor())) {
+                longest = longest.takeMaximum(delay.keepWeightedPart());
+                laggardMicros = Math.max(laggardMicros, delay.isAtExecutor() ? delay.weightedMicros() : 0);
             }
         }
         if (hasQueueToEveryQuorum()) {
@@ -167,10 +199,43 @@ public final class ClusterLoad {
             laggingUntil = clock.getMonotonicMicros() + 2 * Timeouts.REQUEST_DEADLINE;
         }
         isAheadOfLaggard = clock.getMonotonicMicros() >= laggingUntil
-                && longest.queueingMicros() > Timeouts.MAX_QUEUE_DELAY
-                && longest.isAtExecutor()
-                && ownDelay.weightedMicros() < Timeouts.TARGET_QUEUE_DELAY
+                && laggardMicros > MIN_LAGGARD_MICROS
+                && laggardMicros == longest.weightedMicros()
+                && ownDelay.countExecutorDelay(Long.MAX_VALUE).weightedMicros() < Timeouts.TARGET_QUEUE_DELAY
                 && !hasSaturatedLinks();
+    }
+
+    /** Fills {@link #delays} and {@link #totalRate}, and returns the delay of the slowest executor that must stay current. */
+    private StageDelay collectReports() {
+        long now = clock.getMonotonicMicros();
+        totalRate = ownRate;
+        delays.clear();
+        delays.add(ownDelay);
+        List<StageDelay> upDelays = new ArrayList<>(delays);
+        for (Peer peer : detector.getPeers()) {
+            Heartbeat heartbeat = peer.heartbeat;
+            if (heartbeat == null) {
+                continue;
+            }
+            StageDelay delay = estimatePeerDelay(peer, heartbeat);
+            boolean isReturning = now < returningUntil[peer.index];
+            if (!peer.isHeard(now) || (isReturning && delay.queueingMicros() > Timeouts.MAX_QUEUE_DELAY)) {
+                returningUntil[peer.index] = now + Timeouts.REQUEST_DEADLINE;
+            } else if (!isReturning) {
+                upDelays.add(delay);
+            }
+            if (peer.isHeard(now)) {
+                totalRate += heartbeat.load().commandRate();
+                delays.add(delay);
+            }
+        }
+        return Comparators.min(findNeededExecutor(delays), findNeededExecutor(upDelays), BY_TOTAL);
+    }
+
+    /** Omits the f slowest. One current executor then remains after any failures that the cluster can still tolerate. */
+    private StageDelay findNeededExecutor(List<StageDelay> candidates) {
+        candidates.sort(BY_TOTAL);
+        return candidates.get(Math.max(0, candidates.size() - 1 - config.thresholds().maxFailures()));
     }
 
     private void updateSyncDelay(long quorumLatencyMicros, long ownWaitMicros, long elapsedMicros) {
