@@ -172,9 +172,6 @@ class SlowDiskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a replica that is down grants no lease, so the slow replica's proposals wait for its syncs",
-            withExceptions = AssertionError.class)
     void slowDiskStopsDelayingHotSeatsOfOtherReplicasWhileOneIsDown() {
         assertOtherReplicasAreFast(0b10000);
     }

@@ -95,7 +95,7 @@ final class Heartbeats {
         long leadMicros = rejoin.isVoting() && !isSuspended
                 ? lead.updateLead(feed.getProgress().watermark())
                 : 0;
-        if (allocator.hasSlowDisk() && detector.getSuspectedMask() == 0) {
+        if (allocator.hasSlowDisk()) {
             // A later timestamp could leave the synced reservation, and its proposal would then wait for the disk.
             leadMicros = Math.min(leadMicros, Timeouts.HEALTHY_SYNC);
         }

@@ -201,12 +201,12 @@ public final class TimestampAllocator {
     }
 
     /**
-     * Whether the latest proposal, which is leased, relies on nothing that a crash could undo: neither on Nops that this replica
-     * has helped to decide, nor on dependencies that its next instance might not include.
+     * Whether the latest proposal, which is leased, relies on nothing that a crash could undo: neither on Nops that only this replica
+     * has decided, nor on dependencies that its next instance might not include.
      */
     public boolean canSendLatestProposalEarly() {
         long timestamp = previousTimestamp;
-        return detector.getPeerMask(peer -> !hasLease(peer, timestamp)) == 0
+        return detector.getPeerMask(peer -> !hasLease(peer, timestamp) && !areNopsDurable(peer, timestamp)) == 0
                 && previousDeps.equals(TimestampVector.create(config.getReplicaCount(), _ -> timestamp));
     }
 
@@ -233,6 +233,12 @@ public final class TimestampAllocator {
         return announcement != null
                 && announcement.leaseFrom() <= timestamp
                 && timestamp <= announcement.leaseThrough();
+    }
+
+    /** Whether another replica has decided the Nops that replace the lease of {@code peer}. It has then seen only synced votes. */
+    private boolean areNopsDurable(Peer peer, long timestamp) {
+        long through = timestamp + Proposal.STALENESS_BOUND_MICROS;
+        return detector.getPeerMask(other -> other.heartbeat != null && other.heartbeat.decidedThrough().get(peer.index) >= through) != 0;
     }
 
     private boolean isCoveredByLaterInstances(Peer peer, long timestamp) {
