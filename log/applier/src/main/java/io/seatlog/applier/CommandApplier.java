@@ -116,7 +116,12 @@ public final class CommandApplier {
      * already has their first results. Affects no outcome and no snapshot.
      */
     public FoundDuplicates findDuplicates(OrderedBatch batch) {
-        return finder.findDuplicates(batch, table);
+        return finder.findDuplicates(batch, table, /* includesConflicts= */ false);
+    }
+
+    /** Like {@link #findDuplicates}, but also returns the commands that will conflict with a first command of their ID. */
+    public FoundDuplicates findDuplicatesAndConflicts(OrderedBatch batch) {
+        return finder.findDuplicates(batch, table, /* includesConflicts= */ true);
     }
 
     /** See {@link StateMachine#onWatermarkAdvanced}. */

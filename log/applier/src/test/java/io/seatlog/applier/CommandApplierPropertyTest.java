@@ -83,6 +83,11 @@ class CommandApplierPropertyTest {
                                     && executedIds.contains(
                                             batch.get(reply.commandIndex()).id()))
                             .toList());
+            assertThat(Reply.listReplies(applier.findDuplicatesAndConflicts(orderedBatch).results()))
+                    .isEqualTo(expected.stream()
+                            .filter(reply -> (reply.outcome() == Outcome.DUPLICATE || reply.outcome() == Outcome.REQUEST_ID_CONFLICT)
+                                    && executedIds.contains(batch.get(reply.commandIndex()).id()))
+                            .toList());
             assertThat(Reply.listReplies(applier.applyBatch(Request.createBatch(batch), timestampMicros, selection)))
                     .isEqualTo(expected);
 

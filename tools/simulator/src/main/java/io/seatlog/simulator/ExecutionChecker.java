@@ -184,7 +184,7 @@ final class ExecutionChecker {
 
     private Execution appendExecution(CommandId id, Batch batch) {
         Request request = history.findRequest(batch, id.index);
-        boolean isFirstAttempt = executedRequests.add(request);
+        boolean isFirstAttempt = executedRequests.add(request) && !request.hasJoinedAsConflict;
         List<KeyState> states = new ArrayList<>();
         states.add(statesByRequestId.computeIfAbsent(request.id, _ -> new KeyState()));
         for (long seat : request.seats) {

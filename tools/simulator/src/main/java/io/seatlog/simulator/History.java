@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -29,6 +30,7 @@ final class History {
 
     private final Context context;
     private final Map<Batch, Request> requestsByCommand = new HashMap<>();
+    private final Map<UUID, Request> executedRequestsById = new HashMap<>();
     private final List<Submission> submissions = new ArrayList<>();
     private final BatchReader reader = new BatchReader();
 
@@ -89,6 +91,7 @@ final class History {
         attempts.unreportedReplies.add(reply);
         if (reply.outcome() == Outcome.EXECUTED) {
             request.joinedReply = new Reply(Outcome.DUPLICATE, reply.result());
+            executedRequestsById.put(request.id, request);
         }
         checkExecutionCount(coordinator, request);
     }
@@ -116,7 +119,7 @@ final class History {
             request.getAttempts(replica).unrefusedCount--;
             checkExecutionCount(replica, request);
         } else if (reply.isFinal()) {
-            if (!request.getAttempts(replica).unreportedReplies.remove(reply) && !reply.equals(request.joinedReply)) {
+            if (!request.getAttempts(replica).unreportedReplies.remove(reply) && !recordJoin(request, reply)) {
                 throw new Violation(
                         Property.ACKNOWLEDGMENT,
                         "R%d answers %s with %s, which no execution gave",
@@ -126,6 +129,14 @@ final class History {
             }
             markAcknowledged(request);
         }
+    }
+
+    /** Returns whether an execution under the same request ID justifies {@code reply}. */
+    private boolean recordJoin(Request request, Reply reply) {
+        boolean isConflict = reply.equals(new Reply(Outcome.REQUEST_ID_CONFLICT, ""))
+                && !executedRequestsById.getOrDefault(request.id, request).equals(request);
+        request.hasJoinedAsConflict |= isConflict;
+        return isConflict || reply.equals(request.joinedReply);
     }
 
     /** The attempts of a request are identical in the log, so they are counted per coordinator. */

@@ -28,9 +28,12 @@ final class Request {
     final long submittedAt;
     long acknowledgedAt = NEVER;
 
-    /** The only reply that an attempt can get before its own execution; null until another attempt has executed. */
+    /** The result that an attempt can get before its own execution; null until another attempt has executed. */
     @Nullable
     Reply joinedReply;
+
+    /** Whether it was answered as a conflict before its own execution, which then has no effect and may come at any time. */
+    boolean hasJoinedAsConflict;
 
     private final Map<Integer, Attempts> attemptsByReplica = new HashMap<>();
 

@@ -69,7 +69,7 @@ final class RetryJoiner {
             if (!attempt.isRemoved.getAsBoolean() && !hasStarted.test(attempt.key)) {
                 var instance = new WatchedInstance(attempt, hashes.getNextSequence(), new BitSet(0));
                 FoundDuplicates found =
-                        applier.findDuplicates(new OrderedBatch(attempt.batch, attempt.timestamp, null));
+                        applier.findDuplicatesAndConflicts(new OrderedBatch(attempt.batch, attempt.timestamp, null));
                 hashes.addHashes(found.requestHashes());
                 instancesBySequence.put(instance.firstSequence, instance);
                 instancesByKey.put(attempt.key, instance);
@@ -103,7 +103,7 @@ final class RetryJoiner {
         for (WatchedInstance instance : matchedInstances) {
             if (!instance.matches.isEmpty() && !instance.attempt.isRemoved.getAsBoolean()) {
                 var batch = new OrderedBatch(instance.attempt.batch, instance.attempt.timestamp, instance.matches);
-                reportDuplicates(instance, applier.findDuplicates(batch).results());
+                reportDuplicates(instance, applier.findDuplicatesAndConflicts(batch).results());
             }
             instance.matches.clear();
         }

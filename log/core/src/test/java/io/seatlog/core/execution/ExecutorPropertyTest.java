@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.UUID;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -37,7 +38,7 @@ class ExecutorPropertyTest {
     private static final Batch LARGE_BATCH =
             Request.createBatch(Collections.nCopies(10_000, new Request("large", 0, 0, new long[] {0})));
 
-    private record Checkpoint(Snapshot snapshot, Set<String> appliedCommands, Set<Batch> executedRequests) {}
+    private record Checkpoint(Snapshot snapshot, Set<String> appliedCommands, Set<UUID> executedRequestIds) {}
 
     /** Feeds one replica's executor in a random order that respects the contract of {@link ExecutorInput}. */
     private static final class Feeder implements ExecutionListener {
@@ -47,7 +48,7 @@ class ExecutorPropertyTest {
         final List<ExecutorOutput> outputs = new ArrayList<>();
         final List<DecidedInstance> undecided = new ArrayList<>();
         final Set<String> appliedCommands = new HashSet<>();
-        final Set<Batch> executedRequests = new HashSet<>();
+        final Set<UUID> executedRequestIds = new HashSet<>();
         final Map<String, String> joinedReplies = new HashMap<>();
         final int self;
         final long[] knownThrough;
@@ -69,8 +70,7 @@ class ExecutorPropertyTest {
                         .as("first execution of %s", command)
                         .isTrue();
                 if (results.getOutcome(entry) == Outcome.EXECUTED) {
-                    int index = results.getCommandIndex(entry);
-                    executedRequests.add(new BatchReader().load(batch).copyCommands(index, index + 1));
+                    executedRequestIds.add(readRequestId(batch, results.getCommandIndex(entry)));
                 }
             }
         }
@@ -118,9 +118,14 @@ class ExecutorPropertyTest {
                             Request.createBatch(List.of(instance.requests().get(index)));
                     assertThat(joinedReplies.containsKey(instance.getId() + "/" + index))
                             .as("%s/%d has joined", instance.getId(), index)
-                            .isEqualTo(executedRequests.contains(command));
+                            .isEqualTo(executedRequestIds.contains(readRequestId(command, 0)));
                 }
             }
+        }
+
+        private static UUID readRequestId(Batch batch, int commandIndex) {
+            BatchReader reader = new BatchReader().load(batch);
+            return new UUID(reader.getRequestIdHigh(commandIndex), reader.getRequestIdLow(commandIndex));
         }
 
         boolean isFinished() {
@@ -157,15 +162,15 @@ class ExecutorPropertyTest {
             return new Checkpoint(
                     Snapshot.decodeParts(snapshot.encodeParts()),
                     Set.copyOf(appliedCommands),
-                    Set.copyOf(executedRequests));
+                    Set.copyOf(executedRequestIds));
         }
 
         void restoreSnapshot(Checkpoint checkpoint) {
             executor.addInput(new ExecutorInput.RestoreSnapshot(checkpoint.snapshot));
             appliedCommands.clear();
             appliedCommands.addAll(checkpoint.appliedCommands);
-            executedRequests.clear();
-            executedRequests.addAll(checkpoint.executedRequests);
+            executedRequestIds.clear();
+            executedRequestIds.addAll(checkpoint.executedRequestIds);
             joinedReplies.clear();
             undecided.clear();
             Arrays.fill(knownThrough, checkpoint.snapshot.watermark());

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry is answered by the execution of another attempt. {@link Attempt} fails a test at any second answer. */
 class JoiningTest extends Scenario {
@@ -49,7 +48,6 @@ class JoiningTest extends Scenario {
 
     /** Its own instance can wait for a faulty prefix or a snapshot, beyond the promised 5 s. */
     @Test
-    @ExpectedToFail(value = "a conflicting request joins no other attempt", withExceptions = AssertionError.class)
     void otherPayloadIsRejectedAlthoughItsOwnInstanceCannotCommit() {
         startCluster();
         Request request = executeAtBothReplicas(createRequest("x", KEY));
@@ -109,13 +107,13 @@ class JoiningTest extends Scenario {
     }
 
     @Test
-    void otherPayloadWaitsForItsOwnInstance() {
+    void otherPayloadGetsNoSecondAnswerFromItsOwnInstance() {
         startCluster();
         Request request = executeAtBothReplicas(createRequest("x", KEY));
         Proposed conflict = propose(R1, new Request("x", request.createdMicros(), 1, KEY));
-        assertThat(conflict.attempt().outcome).isNull();
 
         commitFast(conflict, R0, R2);
+        assertThat(getReplica(R1).getMetric(Metric.IN_FLIGHT_COMMANDS)).isZero();
         assertThat(conflict.attempt().outcome).isEqualTo(Outcome.REQUEST_ID_CONFLICT);
     }
 

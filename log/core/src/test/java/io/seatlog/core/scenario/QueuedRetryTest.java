@@ -64,17 +64,17 @@ class QueuedRetryTest extends Scenario {
         exhaustRetryTokens(R1);
 
         List<Attempt> retries = cluster.submitRequests(
-                R1, List.of(new Request("x", request.createdMicros(), 1, KEY), request, createOldRequest("y")));
+                R1, List.of(createOldRequest("z"), new Request("x", request.createdMicros(), 1, KEY), request, createOldRequest("y")));
 
-        assertThat(retries).extracting(retry -> retry.outcome).containsExactly(null, Outcome.DUPLICATE, null);
+        assertThat(retries).extracting(retry -> retry.outcome).containsExactly(null, Outcome.REQUEST_ID_CONFLICT, Outcome.DUPLICATE, null);
         runFor(3 * SECOND);
         assertThat(retries)
                 .extracting(retry -> retry.outcome)
-                .containsExactly(Outcome.REQUEST_ID_CONFLICT, Outcome.DUPLICATE, Outcome.EXECUTED);
+                .containsExactly(Outcome.EXECUTED, Outcome.REQUEST_ID_CONFLICT, Outcome.DUPLICATE, Outcome.EXECUTED);
         assertThat(getReplica(R1).listRecords(Payload.class))
                 .extracting(payload -> payload.proposal().batch())
                 .contains(Request.createBatch(List.of(retries.getFirst().request, retries.getLast().request)));
-        assertThat(getReplica(R1).getMetric(Metric.JOINED_COMMANDS_TOTAL)).isOne();
+        assertThat(getReplica(R1).getMetric(Metric.JOINED_COMMANDS_TOTAL)).isEqualTo(2);
     }
 
     @Test
