@@ -83,10 +83,13 @@ class CommandApplierPropertyTest {
                                     && executedIds.contains(
                                             batch.get(reply.commandIndex()).id()))
                             .toList());
-            assertThat(Reply.listReplies(applier.findDuplicatesAndConflicts(orderedBatch).results()))
+            assertThat(Reply.listReplies(
+                            applier.findDuplicatesAndConflicts(orderedBatch).results()))
                     .isEqualTo(expected.stream()
-                            .filter(reply -> (reply.outcome() == Outcome.DUPLICATE || reply.outcome() == Outcome.REQUEST_ID_CONFLICT)
-                                    && executedIds.contains(batch.get(reply.commandIndex()).id()))
+                            .filter(reply -> (reply.outcome() == Outcome.DUPLICATE
+                                            || reply.outcome() == Outcome.REQUEST_ID_CONFLICT)
+                                    && executedIds.contains(
+                                            batch.get(reply.commandIndex()).id()))
                             .toList());
             assertThat(Reply.listReplies(applier.applyBatch(Request.createBatch(batch), timestampMicros, selection)))
                     .isEqualTo(expected);

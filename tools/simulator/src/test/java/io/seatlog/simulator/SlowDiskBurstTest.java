@@ -7,15 +7,11 @@ import io.seatlog.simulator.Bottleneck.Resource;
 import io.seatlog.simulator.LatencySimulation.Options;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A step from idle while every sync takes 300 ms. The rates are a hundredth of the real ones. */
 @Tag("slow")
 class SlowDiskBurstTest {
     @Test
-    @ExpectedToFail(
-            value = "the step of ExecutionWindow does not grow with the sync delay",
-            withExceptions = AssertionError.class)
     void refusesNothingBelowTheCapacity() {
         LatencyReport report = runStep(2_500, 8_000);
 
@@ -29,9 +25,6 @@ class SlowDiskBurstTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "with slow syncs, a sudden overload delays answers beyond 5 s",
-            withExceptions = AssertionError.class)
     void answersWithinFiveSecondsAtTwelveTimesTheCapacity() {
         assertThat(runStep(5_000, 400).getOverallPercentiles().maxMillis()).isLessThan(5_000);
     }

@@ -103,7 +103,8 @@ final class RetryJoiner {
         for (WatchedInstance instance : matchedInstances) {
             if (!instance.matches.isEmpty() && !instance.attempt.isRemoved.getAsBoolean()) {
                 var batch = new OrderedBatch(instance.attempt.batch, instance.attempt.timestamp, instance.matches);
-                reportDuplicates(instance, applier.findDuplicatesAndConflicts(batch).results());
+                reportDuplicates(
+                        instance, applier.findDuplicatesAndConflicts(batch).results());
             }
             instance.matches.clear();
         }

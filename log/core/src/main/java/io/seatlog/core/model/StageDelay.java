@@ -48,6 +48,13 @@ public record StageDelay(long totalMicros, long queueingMicros, long weightedMic
                 Math.min(totalMicros, micros), Math.min(queueingMicros, micros), Math.min(weightedMicros, micros));
     }
 
+    /** Like {@link #takeMaximum}, but a long queue of {@code other} does not hide the sync latency of this delay. */
+    public StageDelay addStage(StageDelay other) {
+        StageDelay longest = takeMaximum(other);
+        return new StageDelay(
+                getSyncLatencyMicros() + longest.queueingMicros, longest.queueingMicros, longest.weightedMicros);
+    }
+
     public StageDelay takeMaximum(StageDelay other) {
         return new StageDelay(
                 Math.max(totalMicros, other.totalMicros),

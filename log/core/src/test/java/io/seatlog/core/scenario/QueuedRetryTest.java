@@ -64,9 +64,16 @@ class QueuedRetryTest extends Scenario {
         exhaustRetryTokens(R1);
 
         List<Attempt> retries = cluster.submitRequests(
-                R1, List.of(createOldRequest("z"), new Request("x", request.createdMicros(), 1, KEY), request, createOldRequest("y")));
+                R1,
+                List.of(
+                        createOldRequest("z"),
+                        new Request("x", request.createdMicros(), 1, KEY),
+                        request,
+                        createOldRequest("y")));
 
-        assertThat(retries).extracting(retry -> retry.outcome).containsExactly(null, Outcome.REQUEST_ID_CONFLICT, Outcome.DUPLICATE, null);
+        assertThat(retries)
+                .extracting(retry -> retry.outcome)
+                .containsExactly(null, Outcome.REQUEST_ID_CONFLICT, Outcome.DUPLICATE, null);
         runFor(3 * SECOND);
         assertThat(retries)
                 .extracting(retry -> retry.outcome)

@@ -33,6 +33,7 @@ public final class Pipeline implements CommandLog {
     private final Environment environment;
     private final BackupCapture backupCapture;
     private final PhaseTracker phases;
+    private final ExecutorRateMeter executorRate = new ExecutorRateMeter();
     private final ProtocolStage protocol;
     private final LogStage log;
     private final ExecutorStage executor;
@@ -232,7 +233,7 @@ public final class Pipeline implements CommandLog {
 
     private StageDelay measureStageDelay() {
         long now = environment.readMonotonicMicros();
-        return protocol.getDelay(now).takeMaximum(log.getDelay(now)).takeMaximum(executor.getDelay(now));
+        return log.getDelay(now).addStage(protocol.getDelay(now)).addStage(executor.getDelay(now));
     }
 
     private void onOutput(Output output) {
@@ -254,6 +255,10 @@ public final class Pipeline implements CommandLog {
     private void onExecutorOutput(ExecutorOutput output) {
         backupCapture.observeOutput(output);
         long[] phaseEnds = phases.observeExecutorOutput(output, executor.getStepStartMicros());
+        if (output instanceof ExecutorOutput.Progress progress) {
+            protocol.setExecutorRate(executorRate.recordProgress(
+                    progress.executedCommandCount(), executor.getStepStartMicros(), environment.readMonotonicMicros()));
+        }
         protocol.addExecutorOutput(
                 output,
                 !executor.isBusy(),

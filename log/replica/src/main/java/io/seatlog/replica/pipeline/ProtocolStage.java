@@ -59,6 +59,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile long confirmedWallLeadMicros;
     private volatile long storedMicros;
     private volatile long syncedPosition;
+    private volatile double executorRate;
     private volatile Epoch epoch;
     private volatile Epoch latestEpoch;
     private volatile CriticalPeers criticalPeers;
@@ -154,6 +155,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         } else {
             queue.add(input);
         }
+    }
+
+    void setExecutorRate(double rate) {
+        executorRate = rate;
     }
 
     void setSyncedPosition(long position) {
@@ -252,6 +257,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         pauseEndMicros = NO_PAUSE;
         core.countRefusedCommands(uncountedRefusals.getAndSet(0));
         core.setDelays(stageDelay.get(), environment::getLinkDelayMicros);
+        core.setExecutorRate(executorRate);
         core.setRelaying(environment.hasRelayedRoute());
         core.setSyncedPosition(syncedPosition);
         core.runTimers();

@@ -30,6 +30,9 @@ public final class AdmissionController {
     /** A peer hears nothing while a burst of both queues is in transit, and would abstain at the announcement deadline. */
     private static final long SATURATED_BURST_MICROS = Timeouts.ANNOUNCEMENT_DEADLINE / 4;
 
+    /** What the usual wait, a full window at the executor and six healthy syncs with a round trip leave of the promised 5 s. */
+    private static final long SLOW_SYNC_SLACK_MICROS = 2_150_000;
+
     private final Readiness readiness;
     private final ClusterLoad load;
     private final TableLimit tableLimit;
@@ -208,8 +211,10 @@ public final class AdmissionController {
         submissions.setDeadlineMicros(deadlineMicros);
         submissions.setMaxProposedCommands(tableLimit.computeMaxProposedCommands());
         readiness.updateState();
-        limit.recordDelay(hasSlack() ? load.getWeightedMicros() : load.getQueueingMicros(), elapsedMicros, isShedding);
+        limit.recordDelay(
+                storms.isRecovering() ? load.getQueueingMicros() : load.getWeightedMicros(), elapsedMicros, isShedding);
         window.updateLimit(now, elapsedMicros, readiness.getExecutionLagMicros(), deadlineMicros);
+        window.updateSlowSyncs(now, load.getSyncDelayMicros(), load.getExecutorRate());
         instances.updateCount(clock.getClusterMicros() - readiness.getExecutionLagMicros());
         storms.runChecks();
         if (storms.isRecovering()) {
@@ -224,9 +229,7 @@ public final class AdmissionController {
         boolean areRetriesLimited =
                 retries.getCommandCount() > 0 && (retries.getTokenCount() <= 0 || !hasRoom() || storms.isRecovering());
         limitedAt = areNewCommandsLimited || areRetriesLimited || getState() != State.SERVING ? now : limitedAt;
-        long maxWaitMicros =
-                Timeouts.MAX_QUEUE_DELAY - (hasSlack() ? load.getOwnCommandDelayMicros() : load.getQueueingMicros());
-        isShedding = newCommands.expireEntries(now - maxWaitMicros, this::refuseEntry)
+        isShedding = newCommands.expireEntries(now - computeMaxWaitMicros(), this::refuseEntry)
                 || (isShedding && now - limitedAt < Timeouts.MAX_QUEUE_DELAY);
         updateSustainedRate(now);
         addTokens(retries, elapsedMicros);
@@ -249,6 +252,19 @@ public final class AdmissionController {
         newCommands.expireEntries(Long.MAX_VALUE, this::refuseEntry);
         submissions.refuseFailed(Long.MAX_VALUE, Outcome.NO_QUORUM);
         submissions.refuseQueued(Outcome.NO_QUORUM);
+    }
+
+    /** Returns for how long a new command may wait here. */
+    private long computeMaxWaitMicros() {
+        if (hasSlack()) {
+            return Timeouts.MAX_QUEUE_DELAY - load.getOwnCommandDelayMicros();
+        }
+        // A burst waits for the first commands to execute, which shows whether the executor can take the others.
+        long syncMicros = isShedding ? 0 : load.getSyncDelayMicros();
+        long extensionMicros = Math.max(0, Math.min(5 * syncMicros / 2, SLOW_SYNC_SLACK_MICROS - 3 * syncMicros));
+        return Timeouts.MAX_QUEUE_DELAY
+                - load.getQueueingMicros()
+                + Math.max(0, extensionMicros - 2 * load.getOwnQueueingMicros());
     }
 
     /** Slow syncs and a storm's recovery need the time that a longer queue at the executors would take from the 5 s. */
@@ -331,7 +347,7 @@ public final class AdmissionController {
         return submissions.hasRoom() && submissions.getQueuedByteCount() < proposer.getAvailableBytes();
     }
 
-    /** Retries are exempt from the window, since no refusal can settle them. */
+    /** Retries are exempt from the window while syncs are fast, since no refusal can settle them. */
     private boolean hasRoomForNewCommands() {
         long queuedCount = submissions.getQueuedCommandCount();
         return hasRoom() && window.hasRoom(queuedCount) && queuedCount < instances.countFreeCommands();
@@ -348,11 +364,13 @@ public final class AdmissionController {
 
     /**
      * The retries mostly repeat the commands that are being recovered, and would slow that down. They also await the
-     * verification of the clock here, since a later wait would use up their deadline and their tokens.
+     * verification of the clock here, since a later wait would use up their deadline and their tokens. With slow syncs, a whole
+     * queue of hedges would leave before any delay shows, so they need room in the window.
      */
     private boolean hasRoomForRetries(Entry entry) {
         return !storms.delaysRetry(entry.arrivalMicros())
                 && hasRoom()
+                && (load.getSyncDelayMicros() == 0 || window.hasRoom(submissions.getQueuedCommandCount()))
                 && !submissions.needsClockVerification(entry.commands(), entry.arrivalMicros());
     }
 

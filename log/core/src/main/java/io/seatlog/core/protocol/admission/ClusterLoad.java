@@ -42,7 +42,9 @@ public final class ClusterLoad {
 
     /** {@link #measuredDelay} with the weight of this replica's executor, as the heartbeats report it. */
     private StageDelay ownDelay = StageDelay.NONE;
+
     private IntToLongFunction linkDelayMicros = _ -> 0;
+    private double executorRate;
     private long ownRate;
     private long totalRate;
     private long quorumDelayMicros;
@@ -84,8 +86,21 @@ public final class ClusterLoad {
         return Math.round((double) measuredDelay.queueingMicros() * excessBytes / storeBytes);
     }
 
+    public void setExecutorRate(double rate) {
+        executorRate = rate;
+    }
+
+    /** Returns the commands that the own executor has recently executed per second of its work. */
+    double getExecutorRate() {
+        return executorRate;
+    }
+
     public long getOwnDelayMicros() {
         return ownDelay.totalMicros();
+    }
+
+    long getOwnQueueingMicros() {
+        return ownDelay.queueingMicros();
     }
 
     public LoadReport createReport(int criticalMask) {
@@ -158,8 +173,11 @@ public final class ClusterLoad {
         neededExecutorMicros = needed.queueingMicros();
         weighOwnDelay();
         delays.sort(Comparator.comparingLong(delay -> delay.keepWeightedPart().totalMicros()));
-        long voteDelayMicros = delays.get(Math.min(quorumSize, delays.size()) - 1).keepWeightedPart().totalMicros();
-        quorumDelayMicros = Math.min(Math.max(needed.totalMicros(), voteDelayMicros), quorumDelayMicros + elapsedMicros);
+        long voteDelayMicros = delays.get(Math.min(quorumSize, delays.size()) - 1)
+                .keepWeightedPart()
+                .totalMicros();
+        quorumDelayMicros =
+                Math.min(Math.max(needed.totalMicros(), voteDelayMicros), quorumDelayMicros + elapsedMicros);
         // A report is up to two syncs old, so a peer that is as late as this replica is assumed to be so for the same
         // cause.
         long[] syncLatencies = delays.stream()
@@ -174,7 +192,8 @@ public final class ClusterLoad {
         for (int index = 0; index < delays.size(); index++) {
             StageDelay delay = delays.get(index);
             // A minority's executors delay only their own clients, who hedge. See journal/slow-executors.md.
-            if (index < quorumSize || (delay.keepWeightedPart().totalMicros() < outlierMicros && !delay.isAtExecutor())) {
+            if (index < quorumSize
+                    || (delay.keepWeightedPart().totalMicros() < outlierMicros && !delay.isAtExecutor())) {
                 longest = longest.takeMaximum(delay.keepWeightedPart());
                 laggardMicros = Math.max(laggardMicros, delay.isAtExecutor() ? delay.weightedMicros() : 0);
             }
@@ -235,7 +254,8 @@ public final class ClusterLoad {
     /** Omits the f slowest. One current executor then remains after any failures that the cluster can still tolerate. */
     private StageDelay findNeededExecutor(List<StageDelay> candidates) {
         candidates.sort(BY_TOTAL);
-        return candidates.get(Math.max(0, candidates.size() - 1 - config.thresholds().maxFailures()));
+        return candidates.get(
+                Math.max(0, candidates.size() - 1 - config.thresholds().maxFailures()));
     }
 
     private void updateSyncDelay(long quorumLatencyMicros, long ownWaitMicros, long elapsedMicros) {

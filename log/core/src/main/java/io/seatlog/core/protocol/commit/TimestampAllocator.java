@@ -238,7 +238,9 @@ public final class TimestampAllocator {
     /** Whether another replica has decided the Nops that replace the lease of {@code peer}. It has then seen only synced votes. */
     private boolean areNopsDurable(Peer peer, long timestamp) {
         long through = timestamp + Proposal.STALENESS_BOUND_MICROS;
-        return detector.getPeerMask(other -> other.heartbeat != null && other.heartbeat.decidedThrough().get(peer.index) >= through) != 0;
+        return detector.getPeerMask(other -> other.heartbeat != null
+                        && other.heartbeat.decidedThrough().get(peer.index) >= through)
+                != 0;
     }
 
     private boolean isCoveredByLaterInstances(Peer peer, long timestamp) {
