@@ -59,6 +59,44 @@ class TableLimitTest extends Scenario {
         assertThat(getTableBytes(R0)).isEqualTo(tableBytes);
     }
 
+    @Test
+    void retriesAreSettledWhileTheTableIsFull() {
+        long maxBytes = 20 * MAX_TABLE_BYTES;
+        startCluster(new Settings().setReplicaCount(3).setMaxDeduplicationBytes(maxBytes));
+        Request executed = submitCommands(R0, 1).getFirst().request;
+        while (getTableBytes(R0) <= maxBytes) {
+            submitCommands(R0, 200);
+            runFor(20 * MILLISECOND);
+        }
+        crashReplicas(R2);
+
+        List<Attempt> retries = cluster.submitRequests(R1, List.of(executed, createRequest("lost", KEY)), true);
+        Attempt newCommand = submitCommands(R1, 1).getFirst();
+        runFor(2 * SECOND);
+
+        assertThat(retries).map(retry -> retry.outcome).containsExactly(Outcome.DUPLICATE, Outcome.EXECUTED);
+        assertThat(newCommand.outcome).isEqualTo(Outcome.OVERLOADED);
+    }
+
+    @Test
+    void retriesCannotOverfillTheTable() {
+        startCluster(createSmallSettings());
+        Request executed = submitCommands(R0, 1).getFirst().request;
+        for (int step = 0; step < 200; step++) {
+            List<Request> requests = IntStream.range(0, 100)
+                    .mapToObj(_ -> createRequest("x" + ++requestCount, OTHER_KEY + requestCount))
+                    .toList();
+            cluster.submitRequests(step % 3, requests, true);
+            runFor(20 * MILLISECOND);
+        }
+        runFor(2 * SECOND);
+        Attempt retry = cluster.submitRequests(R1, List.of(executed), true).getFirst();
+        runFor(100 * MILLISECOND);
+
+        assertThat(getTableBytes(R0)).isBetween(MAX_TABLE_BYTES, MAX_TABLE_BYTES * 5 / 4);
+        assertThat(retry.outcome).isEqualTo(Outcome.DUPLICATE);
+    }
+
     /** Only commands could shrink such a state. */
     @Test
     void stateBeyondTheLimitLeavesAQuarterOfItToTheTable() {

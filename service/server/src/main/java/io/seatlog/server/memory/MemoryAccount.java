@@ -26,6 +26,12 @@ public final class MemoryAccount implements AutoCloseable {
     /** Commands that may have executed can exceed the limit by this fraction of the growth in flight, since no refusal settles them. */
     private static final int RETRY_MARGIN_DIVISOR = 8;
 
+    /** Such commands are repeated at least every 400 ms. New ones would take each released byte before then. */
+    private static final long RETRY_PRIORITY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** For that long after the refusal of one, new commands may use only this fraction of the memory in flight. */
+    private static final int NEW_COMMAND_DIVISOR = 4;
+
     private static final long NOTICE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final Inventory inventory;
@@ -34,6 +40,7 @@ public final class MemoryAccount implements AutoCloseable {
 
     private long reservedGrowthBytes;
     private long reservedResultBytes;
+    private long retryPriorityEndNanos = System.nanoTime();
 
     // The growth of the last command for which the state had no room, and the time of its refusal.
     private long refusedBytes;
@@ -90,15 +97,17 @@ public final class MemoryAccount implements AutoCloseable {
         HeapShares shares = getShares.get();
         long maxCatalogBytes =
                 computeMaxCatalogBytes(shares) + (isRetry ? shares.maxGrowthBytes() / RETRY_MARGIN_DIVISOR : 0);
-        long maxResultBytes = shares.maxResultBytes() / shares.replicaCount();
+        long nowNanos = System.nanoTime();
         var refusedIndexes = new BitSet(0);
         var oversizedIndexes = new BitSet(0);
         synchronized (this) {
+            int divisor = !isRetry && nowNanos - retryPriorityEndNanos < 0 ? NEW_COMMAND_DIVISOR : 1;
+            long maxResultBytes = shares.maxResultBytes() / shares.replicaCount() / divisor;
             // The size includes each command before its reservation is released.
             long freeBytes = maxCatalogBytes - getCatalogSize().getTotalBytes();
             long maxGrowthBytes = Math.max(
                     Math.min(freeBytes, shares.maxGrowthBytes()) / shares.replicaCount(),
-                    Math.min(freeBytes, MIN_GROWTH_BYTES));
+                    Math.min(freeBytes, MIN_GROWTH_BYTES)) / divisor;
             long totalGrowthBytes = reservedGrowthBytes;
             long totalResultBytes = reservedResultBytes;
             for (int index = 0; index < growthBytes.length; index++) {
@@ -118,7 +127,10 @@ public final class MemoryAccount implements AutoCloseable {
                     totalResultBytes += resultBytes[index];
                 }
             }
-            refusedAtNanos = oversizedIndexes.isEmpty() ? refusedAtNanos : System.nanoTime();
+            refusedAtNanos = oversizedIndexes.isEmpty() ? refusedAtNanos : nowNanos;
+            if (isRetry && !refusedIndexes.isEmpty()) {
+                retryPriorityEndNanos = nowNanos + RETRY_PRIORITY_NANOS;
+            }
             var reservation = new Reservation(
                     refusedIndexes,
                     oversizedIndexes,

@@ -61,6 +61,7 @@ public final class AdmissionController {
 
     private long updatedAt;
     private boolean isShedding;
+    private boolean isTableFull;
 
     public AdmissionController(
             CoreConfig config,
@@ -209,6 +210,7 @@ public final class AdmissionController {
         proposer.updateWindow();
         long deadlineMicros = Timeouts.REQUEST_DEADLINE + 4 * load.getSyncDelayMicros();
         submissions.setDeadlineMicros(deadlineMicros);
+        isTableFull = tableLimit.isReached();
         submissions.setMaxProposedCommands(tableLimit.computeMaxProposedCommands());
         readiness.updateState();
         limit.recordDelay(
@@ -350,7 +352,7 @@ public final class AdmissionController {
     /** Retries are exempt from the window while syncs are fast, since no refusal can settle them. */
     private boolean hasRoomForNewCommands() {
         long queuedCount = submissions.getQueuedCommandCount();
-        return hasRoom() && window.hasRoom(queuedCount) && queuedCount < instances.countFreeCommands();
+        return !isTableFull && hasRoom() && window.hasRoom(queuedCount) && queuedCount < instances.countFreeCommands();
     }
 
     /**

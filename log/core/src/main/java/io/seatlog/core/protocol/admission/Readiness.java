@@ -84,7 +84,7 @@ public final class Readiness {
 
     /** Whether commands that may have executed are admitted. Refusing them would leave their outcome unknown. */
     boolean canAdmitUnresolved() {
-        return state == State.SERVING || (state == State.NO_QUORUM && isServingFromReserve);
+        return state == State.SERVING || isLimitedOnlyByTable() || (state == State.NO_QUORUM && isServingFromReserve);
     }
 
     /** Whether this replica would serve if the deduplication table had room. */

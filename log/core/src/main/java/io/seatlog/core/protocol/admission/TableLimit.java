@@ -1,5 +1,6 @@
 package io.seatlog.core.protocol.admission;
 
+import com.google.common.math.LongMath;
 import io.seatlog.core.execution.ExecutorOutput.Progress;
 import io.seatlog.core.message.Message.TableReport;
 import io.seatlog.core.model.CoreConfig;
@@ -12,6 +13,9 @@ import io.seatlog.core.protocol.runtime.Timeouts;
 
 /** Keeps the deduplication table within the heap of every replica, since each stores what any of them admits. */
 public record TableLimit(CoreConfig config, FailureDetector detector, ExecutorFeed feed, ClusterClock clock) {
+    /** Commands that may have executed can exceed the limit by this fraction, since no refusal settles them. */
+    private static final int RETRY_MARGIN_DIVISOR = 32;
+
     public TableReport createReport() {
         long maxBytes = config.heap().maxDeduplicationBytes();
         boolean isCurrent = clock.getClusterMicros() - feed.getProgress().watermark() <= Timeouts.REQUEST_DEADLINE;
@@ -55,10 +59,26 @@ public record TableLimit(CoreConfig config, FailureDetector detector, ExecutorFe
                         != 0;
     }
 
+    private boolean isRetryMarginUsed() {
+        long now = clock.getMonotonicMicros();
+        return isExceeded(addRetryMargin(findMaxBytes()))
+                || detector.getPeerMask(peer -> peer.heartbeat != null
+                                && peer.isHeard(now)
+                                && peer.heartbeat.table().isFull()
+                                && peer.heartbeat.table().byteCount() > addRetryMargin(peer.heartbeat.table().maxBytes()))
+                        != 0;
+    }
+
+    private static long addRetryMargin(long maxBytes) {
+        return LongMath.saturatedAdd(maxBytes, maxBytes / RETRY_MARGIN_DIVISOR);
+    }
+
     /** Returns how many commands this replica may have proposed whose results are not yet in the table. */
     long computeMaxProposedCommands() {
-        return isReached()
-                ? 0
-                : Math.max(1, config.heap().computeMaxInFlightCommands(findMaxBytes()) / config.getReplicaCount());
+        long commandCount = config.heap().computeMaxInFlightCommands(findMaxBytes()) / config.getReplicaCount();
+        if (!isReached()) {
+            return Math.max(1, commandCount);
+        }
+        return isRetryMarginUsed() ? 0 : Math.max(1, commandCount / 2);
     }
 }
