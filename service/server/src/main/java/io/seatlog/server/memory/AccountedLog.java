@@ -92,7 +92,7 @@ public final class AccountedLog implements CommandLog {
             return;
         }
         releaseSettledGrowth();
-        var work = new WorkReservation(needsQuota);
+        var work = new WorkReservation(needsQuota, isRetry);
         Reservation reservation = reserveMemory(reader, isRetry, work);
         var target = new ReleasingListener(
                 reservation, work, commands.commandCount(), new ExchangeRetries(commands, findResults, listener));
@@ -108,6 +108,11 @@ public final class AccountedLog implements CommandLog {
         if (refused.isEmpty() && oversized.isEmpty()) {
             forwardCommands(commands, target, isRetry);
             return;
+        }
+        if (isRetry) {
+            // No refusal settles them, and most have executed through the recovery of their first attempt.
+            oversized.or(refused);
+            refused.clear();
         }
         int[] admittedIndexes = IntStream.range(0, commands.commandCount())
                 .filter(index -> !refused.get(index) && !oversized.get(index))
@@ -194,10 +199,12 @@ public final class AccountedLog implements CommandLog {
         final BitSet refusedIndexes = new BitSet(0);
         final BitSet quotaIndexes = new BitSet(0);
         private final boolean needsQuota;
+        private final boolean isRetry;
         private long blockWork;
         private long cartWork;
 
-        WorkReservation(boolean needsQuota) {
+        WorkReservation(boolean needsQuota, boolean isRetry) {
+            this.isRetry = isRetry;
             this.needsQuota = needsQuota;
         }
 
@@ -220,13 +227,13 @@ public final class AccountedLog implements CommandLog {
         }
 
         private boolean tryAddBlock(long work) {
-            boolean isReserved = blockLimiter.tryReserveWork(work);
+            boolean isReserved = blockLimiter.tryReserveWork(work, isRetry);
             blockWork += isReserved ? work : 0;
             return isReserved;
         }
 
         private boolean tryAddItems(int index, CatalogOperation operation, int itemCount) {
-            if (itemCount > 0 && !cartLimiter.tryReserveWork(itemCount)) {
+            if (itemCount > 0 && !cartLimiter.tryReserveWork(itemCount, isRetry)) {
                 return false;
             }
             boolean hasQuota = !needsQuota
@@ -242,7 +249,7 @@ public final class AccountedLog implements CommandLog {
 
         private boolean tryTakeQuota(int index, int itemCount) {
             quotaIndexes.set(index);
-            return tableQuota.tryReserveResult(itemCount);
+            return tableQuota.tryReserveResult(itemCount, isRetry);
         }
 
         void releaseWork() {

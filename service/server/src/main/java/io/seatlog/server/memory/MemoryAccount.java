@@ -106,8 +106,9 @@ public final class MemoryAccount implements AutoCloseable {
             // The size includes each command before its reservation is released.
             long freeBytes = maxCatalogBytes - getCatalogSize().getTotalBytes();
             long maxGrowthBytes = Math.max(
-                    Math.min(freeBytes, shares.maxGrowthBytes()) / shares.replicaCount(),
-                    Math.min(freeBytes, MIN_GROWTH_BYTES)) / divisor;
+                            Math.min(freeBytes, shares.maxGrowthBytes()) / shares.replicaCount(),
+                            Math.min(freeBytes, MIN_GROWTH_BYTES))
+                    / divisor;
             long totalGrowthBytes = reservedGrowthBytes;
             long totalResultBytes = reservedResultBytes;
             for (int index = 0; index < growthBytes.length; index++) {

@@ -36,6 +36,7 @@ public final class TableQuota {
     private volatile long updatedAtNanos;
     private volatile boolean isLimiting;
     private volatile long maxExpiredMillis = -1;
+    private double burstBytes;
     private double remainingBytes;
 
     /** @param getExcessBytes the state's part of {@link Metric#DEDUPLICATION_BYTES} */
@@ -71,17 +72,19 @@ public final class TableQuota {
         long tableBytes = metrics.getOrDefault(Metric.DEDUPLICATION_BYTES, 0L) - excessBytes;
         int replicaCount = getReplicaCount.getAsInt();
         double windowBytes = Math.max(0, roomBytes - tableBytes) / 2.0 / replicaCount;
-        remainingBytes = Math.min(
-                (double) roomBytes / BURST_DIVISOR / replicaCount,
-                remainingBytes + windowBytes * elapsedNanos / retryWindow.toNanos());
+        burstBytes = (double) roomBytes / BURST_DIVISOR / replicaCount;
+        remainingBytes = Math.min(burstBytes, remainingBytes + windowBytes * elapsedNanos / retryWindow.toNanos());
         isLimiting = tableBytes > roomBytes - roomBytes / FREE_ROOM_DIVISOR;
         maxExpiredMillis =
                 metrics.getOrDefault(Metric.EXECUTED_WATERMARK_MICROS, 0L) / 1000 - retryWindow.toMillis() - 1;
     }
 
-    /** @param itemCount of the command's cart, or 0 */
-    synchronized boolean tryReserveResult(int itemCount) {
-        if (remainingBytes <= 0) {
+    /**
+     * @param itemCount of the command's cart, or 0
+     * @param isRetry whether the command may have executed; it may then overdraw the quota by one burst
+     */
+    synchronized boolean tryReserveResult(int itemCount, boolean isRetry) {
+        if (remainingBytes <= (isRetry ? -burstBytes : 0)) {
             return false;
         }
         remainingBytes -= BYTES_PER_ENTRY + BYTES_PER_ITEM * itemCount;

@@ -37,9 +37,14 @@ final class WorkLimiter {
         }
     }
 
-    /** The last command may exceed the limit, so that small ones cannot starve it. */
-    boolean tryReserveWork(long work) {
-        return reservedWork.getAndUpdate(reserved -> reserved < maxWork ? reserved + work : reserved) < maxWork;
+    /**
+     * The last command may exceed the limit, so that small ones cannot starve it.
+     *
+     * @param isRetry whether it may have executed; the limit is then doubled, for the work that a failed replica had in flight
+     */
+    boolean tryReserveWork(long work, boolean isRetry) {
+        long limit = isRetry ? 2 * maxWork : maxWork;
+        return reservedWork.getAndUpdate(reserved -> reserved < limit ? reserved + work : reserved) < limit;
     }
 
     void releaseWork(long work) {

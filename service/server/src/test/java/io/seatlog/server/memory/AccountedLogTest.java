@@ -63,7 +63,7 @@ class AccountedLogTest {
             new MemoryAccount(inventory, () -> HeapShares.computeVoterShares(inventory, log.getStatus(), 1));
     private final CommandLog gate = new AccountedLog(
             log,
-            _ -> CompletableFuture.completedFuture(new ResultsBuilder().buildResults()),
+            this::findResults,
             inventory.getCatalog(),
             account,
             new TableQuota(
@@ -73,6 +73,7 @@ class AccountedLogTest {
                     RETRY_WINDOW,
                     () -> nowMicros * 1000));
     private boolean isRetry;
+    private boolean hasStoredResults;
     private long requestAgeMillis;
 
     @AfterEach
@@ -187,6 +188,51 @@ class AccountedLogTest {
         log.executeBatches();
         assertThat(log.resultBytes).isBetween(LIMIT_BYTES / 8, LIMIT_BYTES);
         assertThat(executeCommands(new ReadCart(1, 1, EVENTS))).containsExactly(EXECUTED);
+    }
+
+    private CompletableFuture<Results> findResults(Batch commands) {
+        return CompletableFuture.completedFuture(Results.createUniform(
+                IntStream.range(0, hasStoredResults ? commands.commandCount() : 0), Outcome.DUPLICATE));
+    }
+
+    @Test
+    void retryThatHasExecutedNeedsNoMemory() {
+        executeCommands(new CreateEvent(EVENT, List.of(Section.createSeated(1_000, 10))), createHold(1, 1));
+        var read = new ReadCart(1, 1, EVENTS);
+        assertThat(submitCommands(Collections.nCopies(5_000, read).toArray(CatalogCommand[]::new)))
+                .contains(OVERLOADED);
+        isRetry = true;
+        hasStoredResults = true;
+
+        assertThat(submitCommands(read)).containsExactly(Outcome.DUPLICATE);
+    }
+
+    @Test
+    void newCommandsLeaveTheReleasedMemoryToARefusedRetry() {
+        executeCommands(new CreateEvent(EVENT, List.of(Section.createSeated(1_000, 10))), createHold(1, 1));
+        var read = new ReadCart(1, 1, EVENTS);
+        CatalogCommand[] burst = Collections.nCopies(5_000, read).toArray(CatalogCommand[]::new);
+        submitCommands(burst);
+        isRetry = true;
+        assertThat(executeCommands(read)).containsExactly(OVERLOADED);
+
+        isRetry = false;
+        submitCommands(burst);
+        isRetry = true;
+
+        assertThat(executeCommands(read)).containsExactly(EXECUTED);
+    }
+
+    @Test
+    void blockThatMayHaveExecutedPassesTheBlocksInFlight() {
+        createLargeEvent();
+        executeCommands(createBlock(0));
+        var large = new Block(EVENT, 0, "c0", List.of(Item.ofSeats(EVENT, 0, 0, 1_000_000)));
+        assertThat(submitCommands(Collections.nCopies(1_000, large).toArray(Block[]::new)))
+                .contains(OVERLOADED);
+        isRetry = true;
+
+        assertThat(executeCommands(large)).containsExactly(EXECUTED);
     }
 
     private long countExecuted(int count, CatalogCommand command) {

@@ -65,7 +65,8 @@ public record TableLimit(CoreConfig config, FailureDetector detector, ExecutorFe
                 || detector.getPeerMask(peer -> peer.heartbeat != null
                                 && peer.isHeard(now)
                                 && peer.heartbeat.table().isFull()
-                                && peer.heartbeat.table().byteCount() > addRetryMargin(peer.heartbeat.table().maxBytes()))
+                                && peer.heartbeat.table().byteCount()
+                                        > addRetryMargin(peer.heartbeat.table().maxBytes()))
                         != 0;
     }
 
