@@ -22,7 +22,7 @@ state the same as the previous-instance field of a proposal.
 |---|---|
 | The proposal | It lies within a synced reservation, which a ballot decides after the restart |
 | The log position | The message repeats the last synced one, and goes only to peers that have seen it |
-| The own acceptance of a peer's Nops, which can stand in for that peer's lease | Such a proposal waits. So nothing but `Unused` leaves early during a long outage of another replica |
+| The own acceptance of a peer's Nops, which can stand in for that peer's lease | Such a proposal waits [until another replica has decided them](slow-disk-beside-a-down-replica.md) |
 | Dependencies above the proposal's timestamp, which the next instance has to include | Such a proposal waits |
 
 ## Cost

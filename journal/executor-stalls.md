@@ -60,6 +60,18 @@ For its first 200 ms, a collapse looks like a stall. Stalls are frequent on virt
 That test is about the return of the rate, but the length of its stall depended on the backlog and on the phase. It now stalls the executors for exactly the 3 s that it had assumed.
 An independent review found that replacement less strict, since it cannot see the larger backlog. So the original case remains too, and is expected to fail.
 
+### A growing delay
+
+After a stall, each step is shorter than the one before. In a collapse it is longer. So a later attempt counted the own executor's real delay while the running step had taken twice as long as a previous one of at least 20 ms.
+
+| | Executed after the collapse, at six phases | Its unknown outcomes | Refused at 59% load, with stalls of up to 1 s; two seeds |
+|---|---|---|---|
+| Without | 65, 65, 24, 14, 78, 80% | 514 to 2,542 | 1.1%, none |
+| With | 95, 88, 59, 86, 89, 80% | 425 to 1,309 | 3.2%, 4.0% |
+
+It passes at no phase, and refuses more under ordinary stalls, so it was dropped. The 200 ms of commands that are already proposed take 2 s at a twentieth of the capacity, and every further 100 ms of admission adds 1 s.
+The simulator charges a whole step at the capacity of its start, so its slowdown of 1 s lasts for up to 6 s.
+
 ## Wrong guess
 
 I expected the headroom's quick return to cause the overshoot. Slowing it lowered the executed share.

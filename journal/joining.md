@@ -14,7 +14,7 @@ If the deduplication table holds a command's ID and payload before its own insta
 | Question | Answer |
 |---|---|
 | Is the result durable and in real-time order? | It has executed here, or in a snapshot's source, under the same conditions on which its coordinator acknowledges it. That includes early execution |
-| Another payload | Does not join. `REQUEST_ID_CONFLICT` would be final too. One schedule of `retryAfterALateSnapshotNeedsNoFaultyPrefix` missed the 5 s for that. Joining was built and dropped: the checkers require an acknowledged request to execute before later ones on its seats |
+| Another payload | [Joins too](conflict-waits-for-its-instance.md), as `REQUEST_ID_CONFLICT` |
 | Expiry | Judged at the retry's own timestamp, so no answer depends on when the table drops an entry |
 | Reads | The server gives each attempt a new ID, so they never join |
 | A later Nop, refusal, timeout or snapshot installation | `JoinableListener` drops every report of a joined command |

@@ -27,4 +27,4 @@ The [earlier guess](full-size-runs.md#the-second-rebuild), that the laggard drop
 A review found that the first version refused every unmarked retry, which all clients but the Java streams send. An ID from before the exemption now counts as unresolved.
 That second version took 8.6 s at 20 times the capacity: the first executor to end its backlog took the others for laggards, and admitted the next backlog. A replica whose own delay has exceeded 0.5 s now has no exemption for 5 s.
 
-**Result.** One run of the second row's faults on 12 cores, with the first version, had a slowest answer of 1.5 s, and a clean check. New commands were still refused while the laggards executed their backlog: 1.7 million in 8 s.
+**Result.** One run of the second row's faults on 12 cores, with the first version, had a slowest answer of 1.5 s, and a clean check. New commands were still refused while the laggards executed their backlog: 1.7 million in 8 s. That was [fixed later](lagging-voter-causes-refusals.md).

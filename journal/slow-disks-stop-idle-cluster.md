@@ -33,8 +33,11 @@ there, and with two crashes 5.0 s at 600 ms and 11.2 s at 700 ms. By the code, t
 detection would bring the false suspicions back; the difference between processes and the simulator was not traced.
 Refusing earlier cannot meet the bound either. A command that arrives just after a crash looks like any other, so every command would have to be refused at these syncs.
 
-Also open: while one replica is down, another's slow disk keeps delaying hot seats. At 350 ms, busy processes had a median of 1.0 s instead of 0.4 s, and the
-simulator shows 0.9 s. By the code, the replica that is down grants no lease, so the slow one sends no proposal early. No fix has been tried.
+**A later attempt** shortened the timeouts, in the simulator with two crashes at 700 ms. A detection with 60% of the sync delay took the slowest answer from 11.9 to 11.2 s.
+With a quarter of the recovery's stagger and backoff, some commands got no answer within the run. No timeout can meet the bound: without any crash, commands take up to 5.2 s at 600 ms per sync.
+After a crash come the detection, the ballot's four messages and the commit's own sync, so six syncs in sequence at the least, and each first waits for the running one.
+
+A slow disk beside a replica that is down has [its own entry](slow-disk-beside-a-down-replica.md).
 
 **Cost.** While every quorum has a slow disk, a crash is detected later, and a command takes up to eight syncs: over 5 s at 700 ms.
 A rejoin waits for the longer limit. There is a new message type. The timeouts stop growing at syncs of 10 s.

@@ -48,7 +48,7 @@ They keep voting while their instance stores have room, and then catch up from a
 
 On processes, a tester (a model) saw about 75% refusals beside two slow executors and one killed replica; that was not compared with the earlier rule. In simulation:
 
-With one replica down and two slow executors, 5% were refused before and after, although two executors were fast enough. Ignoring a quorum's executor would let [one fast replica overload the others](lagging-quorum-throttles-retries.md).
+With one replica down and two slow executors, 5% were refused before and after, although two executors were fast enough. That was [fixed later](lagging-voter-causes-refusals.md).
 
 **Tests.** `AdmissionTest.refusesOnlyForTheExecutorsOfAQuorum`, and in `OverloadSimulationTest` `longStallsOfAllExecutorsCauseNoLastingOverload` and `twoExecutorsBelowTheLoadDelayNoOtherRegion`.
 None of this was measured on processes.

@@ -4,7 +4,8 @@
  * <p>The rate limit of each queue is (recent rate + headroom) * gain. The delay omits the part of a log sync that does
  * not depend on its size. Every link counts as long as each quorum with this replica has a peer that lacks overdue
  * decisions, and for 1 s after the links to every quorum were above the target. An executor's delay counts a
- * quarter, except with slow syncs or in a recovery storm. Outside the fastest quorum, it does not count.
+ * quarter, except in a recovery storm. The f slowest executors of the replicas that are up count only by the part of
+ * their backlog that exceeds three quarters of the instance store, and only if every quorum has such a replica.
  *
  * <ul>
  *   <li>The recent rate is the queue's average over 1 s. For new commands it is at least the mean of the replicas, and
@@ -23,9 +24,10 @@
  * the decision of a storm, and for up to 600 ms before one is certain.
  *
  * <p>New commands also wait while the unexecuted commands of all replicas but the busiest exceed what was executed in
- * about the last 2.5 s, plus 40,000. That step does not grow with slow syncs, and costs about a fifth of the throughput
- * for some seconds on cores that cannot carry a sudden load. From about 900 ms per sync in every quorum, commands are
- * refused until the timeouts have grown.
+ * about the last 2.5 s, plus 40,000. That step costs about a fifth of the throughput for some seconds on cores that
+ * cannot carry a sudden load. With slow syncs in every quorum, the window is the step or 1 s of the executor's work, and
+ * also holds retries back. A new command may then wait up to 2 s while the executor has no delay. From about 900 ms per
+ * sync, commands are refused until the timeouts have grown.
  */
 @NullMarked
 package io.seatlog.core.protocol.admission;
