@@ -77,7 +77,9 @@ public final class ExecutionWindow {
     }
 
     private double computeMaxCount() {
-        return unseenSamples.isEmpty() ? stepCommands + recentlyExecutedCount : Math.max(stepCommands, slowSyncCount);
+        return unseenSamples.isEmpty()
+                ? stepCommands + recentlyExecutedCount
+                : Math.max((double) stepCommands, slowSyncCount);
     }
 
     /**
