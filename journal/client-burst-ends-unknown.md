@@ -31,3 +31,18 @@ Single runs on a busy machine, five replicas with TLS:
 **Cost.** During a backlog, a request on a connection that has silently died waits for its 4 s timeout instead of a hedge. A cold client opens only 32 connections per two round trips to a distant replica.
 
 **Tests.** `failover.test.ts` and `test_failover.py` have bursts. Earlier tests had at most a few dozen concurrent calls, and the load generators use the Java client.
+
+## Python calls beyond their timeout
+
+**Found by** a tester (a model). With 800 threads and three of five replicas killed, calls took up to 25 s instead of 10.
+Stack samples showed 750 threads waiting for a replica's lock: each new owner first waits for the interpreter's lock, so they formed a convoy. Each call also retried every replica five times per second.
+
+| Version | Calls over 12 s, of 1,600 | Slowest | Cores |
+|---|---|---|---|
+| Before | 106, 57 | 17.6, 15.9 s | Otherwise idle |
+| After | 0, 0 | 11.5, 11.4 s | Otherwise idle |
+| Before; without the lock; also with the backoff | 495; 171; 49 | 23.1; 23.9; 17.9 s | Saturated |
+
+The pool now relies on atomic operations of its collections, a refused connection fails all queued requests at once, and retries back off to 1.6 s.
+My first run without the lock passed only because the script's own start event had formed a convoy, which spread the load.
+`test_backs_off_while_an_outcome_is_unknown` shows the backoff; the convoy depends on timing, and has no test.
