@@ -54,6 +54,10 @@ final class GrpcChannel implements ReplicaChannel {
         channel = ChannelFactory.createChannel(endpoint, credentials, loop, slots);
     }
 
+    boolean isRemoved() {
+        return slots.isRemoved(index);
+    }
+
     /** If a new member has taken this index, closes the calls to the removed one. The client retries them. */
     void followEndpoint() {
         if (!slots.getEndpoint(index).equals(endpoint)) {

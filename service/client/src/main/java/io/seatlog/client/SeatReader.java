@@ -10,13 +10,17 @@ import io.seatlog.client.internal.ClientCore;
 import io.seatlog.client.internal.ReplicaConnection;
 import io.seatlog.client.internal.ReplicaSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs unary reads with failover. A read changes nothing, so any attempt can be repeated. An overdue attempt stays open
@@ -77,6 +81,10 @@ final class SeatReader {
         private Status lastFailure = Status.UNAVAILABLE.withDescription("no replica is reachable");
         private long triedReplicas;
         private int attemptCount;
+        /** The replicas that lack the requested history or the service, as a read replica without a feed does. */
+        private final BitSet lackingReplicas = new BitSet();
+
+        private @Nullable Status expiry;
 
         Read(MethodDescriptor<Q, R> method, Q request) {
             this.method = method;
@@ -118,6 +126,12 @@ final class SeatReader {
             cancelOpenAttempts();
         }
 
+        private boolean isLackingEverywhere() {
+            return IntStream.range(0, channels.size())
+                    .allMatch(index ->
+                            lackingReplicas.get(index) || channels.get(index).isRemoved());
+        }
+
         private void cancelOpenAttempts() {
             List.copyOf(openAttempts).forEach(attempt -> attempt.cancelCall.run());
         }
@@ -150,7 +164,7 @@ final class SeatReader {
                                 timeoutNanos,
                                 this::recordProgress,
                                 this::handleResponse,
-                                this::handleFailure);
+                                status -> handleFailure(replica.index, status));
             }
 
             private void recordProgress(double fraction) {
@@ -196,18 +210,31 @@ final class SeatReader {
                 cancelOpenAttempts();
             }
 
-            private void handleFailure(Status status) {
+            private void handleFailure(int replicaIndex, Status status) {
                 closeAttempt();
                 if (future.isDone()) {
                     return;
                 }
-                lastFailure = status;
+                boolean isLacking =
+                        status.getCode() == Status.Code.OUT_OF_RANGE || status.getCode() == Status.Code.UNIMPLEMENTED;
+                // There can be more endpoints than attempts.
+                if (isLacking && !lackingReplicas.get(replicaIndex)) {
+                    attemptCount--;
+                    mayHaveSuccessor |= openAttempts.isEmpty();
+                }
+                lackingReplicas.set(replicaIndex, isLacking);
+                expiry = status.getCode() == Status.Code.OUT_OF_RANGE ? status : expiry;
+                lastFailure = isLacking
+                        ? Status.UNAVAILABLE.withDescription("not every replica has answered, and one with "
+                                + status.getCode() + ": " + status.getDescription())
+                        : status;
                 if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
                     failRead(new IllegalArgumentException(status.getDescription()));
-                } else if (PERMANENT_FAILURES.contains(status.getCode())
-                        || (status.getCode() == Status.Code.OUT_OF_RANGE && attemptCount >= channels.size())
+                } else if (isLacking && isLackingEverywhere()) {
+                    failRead(Objects.requireNonNullElse(expiry, status).asRuntimeException());
+                } else if ((!isLacking && PERMANENT_FAILURES.contains(status.getCode()))
                         || (attemptCount >= options.maxAttempts() && openAttempts.isEmpty())) {
-                    failRead(status.asRuntimeException());
+                    failRead(lastFailure.asRuntimeException());
                 } else if (mayHaveSuccessor) {
                     mayHaveSuccessor = false;
                     scheduleAttempt(attemptCount);

@@ -190,6 +190,22 @@ class SeatClientTest {
     }
 
     @Test
+    void readIsOutOfRangeOnlyIfEveryReplicaLacksIt() throws Exception {
+        fixture.first.readScript = (seat, response) -> response.onError(io.grpc.Status.UNIMPLEMENTED.asException());
+        fixture.second.readScript = (seat, response) -> response.onError(io.grpc.Status.OUT_OF_RANGE.asException());
+        client = new SeatClient(fixture.createOptions().withMaxAttempts(2));
+        assertThat(client.awaitConnected(TIMEOUT)).isTrue();
+        ClientFixture.waitUntil(() -> fixture.replicas.stream().allMatch(replica -> replica.pongCount.get() > 1));
+        assertThat(client.getSeat(9).join().getSeat()).isEqualTo(9);
+
+        fixture.third.readScript = fixture.first.readScript;
+        assertThatThrownBy(client.getSeat(9)::join).cause().hasMessageStartingWith("OUT_OF_RANGE");
+
+        fixture.third.close();
+        assertThatThrownBy(client.getSeat(9)::join).cause().hasMessageStartingWith("UNAVAILABLE");
+    }
+
+    @Test
     void receivesSeatMapWhoseTransferTakesLongerThanAttemptTimeout() throws Exception {
         try (var proxy = new ThrottledProxy(fixture.first.getEndpoint().port(), 100_000)) {
             client = new SeatClient(new ClientOptions(List.of(proxy.getEndpoint()))
