@@ -1,6 +1,5 @@
 package io.seatlog.command;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -83,9 +82,6 @@ public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric
             return this == SERVING || this == OVERLOADED;
         }
     }
-
-    /** For how long a read replica relies on a voter's {@link #hasLatestEpoch}. It asks at least once per second. */
-    public static final Duration EPOCH_LEASE = Duration.ofSeconds(2);
 
     /** Whether no later epoch can have started. A seal precedes the end of its epoch by a second. */
     public boolean hasLatestEpoch() {

@@ -6,7 +6,6 @@ import io.seatlog.api.members.Member;
 import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.EpochAdmin;
 import io.seatlog.cluster.EpochView;
-import io.seatlog.command.LogStatus;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
 import java.io.IOException;
@@ -125,7 +124,7 @@ final class EpochOptions {
     /** Returns {@code exitCode}; a success only once no read replica applies an earlier epoch's version or capacity. */
     static int waitForReaders(int exitCode) throws InterruptedException {
         if (exitCode == ExitCode.OK) {
-            Thread.sleep(LogStatus.EPOCH_LEASE);
+            Thread.sleep(ClusterConfig.EPOCH_LEASE);
         }
         return exitCode;
     }

@@ -237,7 +237,7 @@ final class SeatReader {
                     failRead(lastFailure.asRuntimeException());
                 } else if (mayHaveSuccessor) {
                     mayHaveSuccessor = false;
-                    scheduleAttempt(attemptCount);
+                    scheduleAttempt(Math.max(1, attemptCount));
                 }
             }
         }

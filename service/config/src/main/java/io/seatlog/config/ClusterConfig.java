@@ -37,6 +37,9 @@ public record ClusterConfig(
         Optional<EpochConfig> epoch) {
     public static final int MAX_REPLICA_COUNT = Thresholds.MAX_REPLICA_COUNT;
 
+    /** For how long a read replica relies on a voter's word that its epoch is the latest. It asks at least once per second. */
+    public static final Duration EPOCH_LEASE = Duration.ofSeconds(2);
+
     /** An epoch can raise these. The file keeps the values with which the cluster was created. */
     public static final List<Setting> GROWING_SETTINGS = List.of(Setting.SEAT_COUNT, Setting.CATALOG_SEATS);
 

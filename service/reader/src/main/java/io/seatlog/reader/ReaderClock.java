@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
+import io.seatlog.config.ClusterConfig;
 import io.seatlog.feed.CompleteTimes;
 import io.seatlog.server.catalog.ReadRefusal;
 import io.seatlog.server.catalog.StateClock;
@@ -118,7 +119,7 @@ final class ReaderClock implements StateClock {
 
     /** The feed does not show the end of an epoch, so a current state proves nothing. */
     private boolean isEpochLeaseExpired() {
-        return Math.abs(readCurrentMillis() - epochConfirmedMillis.get()) >= LogStatus.EPOCH_LEASE.toMillis();
+        return Math.abs(readCurrentMillis() - epochConfirmedMillis.get()) >= ClusterConfig.EPOCH_LEASE.toMillis();
     }
 
     long getStateMicros() {
