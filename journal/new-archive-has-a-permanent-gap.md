@@ -12,6 +12,7 @@ Retention deleted the oldest part first, or nobody had the middle.
 
 **Fix.** Only the end of the span is recorded in advance. Its start moves back as far as the copy is contiguous. A range before it is missing only while a replica still offers it,
 for which the tool asks again after a failed transfer. It still copies what precedes an old gap, and names the gap.
+Another tester (a model) found that damage to that earlier part exited with 0. The run that finds it now fails.
 
 Starting at the highest floor of all replicas was rejected: retention passes that too during a long copy. Ignoring every failure before the span would let a broken transfer exit with 0.
 

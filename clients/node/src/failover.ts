@@ -111,16 +111,21 @@ export class Failover {
         onProgress: (receivedBytes, totalBytes) => {
           // The response to a command is its only evidence.
           if (call.body !== undefined) return true;
-          isCancelled ||= lifetime.hasEnded || (!target.transfer && isCopyUseless(listTransfers(), deadlineMs));
+          const isUseless =
+            target.transfer?.isOutrun(listTransfers(), performance.now(), deadlineMs) ??
+            isCopyUseless(listTransfers(), deadlineMs);
+          isCancelled ||= lifetime.hasEnded || isUseless;
           if (!isCancelled) (target.transfer ??= new Transfer()).recordProgress(receivedBytes, totalBytes);
           return !isCancelled;
         },
         // It also runs after the call has ended, so that a late response ends the suspicion.
         onResult: (result) => {
+          const isSlow = target.transfer?.isOnSchedule(performance.now(), deadlineMs) === false;
           target.transfer = undefined;
           if (isCancelled) {
             target.request = undefined;
-            target.replica.suspectedUntilMs = 0;
+            target.notBeforeMs = performance.now();
+            target.replica.suspectedUntilMs = isSlow ? performance.now() + SUSPICION_MS : 0;
             notifyChange();
             return;
           }

@@ -25,13 +25,17 @@ export class Transfer {
       (elapsedMs < STALL_MS || elapsedMs <= this.#receivedFraction * (deadlineMs - this.#startMs))
     );
   }
+
+  /** A slow transfer continues only while it leads, since all may share the client's link. */
+  isOutrun(transfers: readonly Transfer[], nowMs: number, deadlineMs: number): boolean {
+    const hasLeader = transfers.some(
+      (other) => nowMs < other.stallAtMs && other.#receivedFraction > this.#receivedFraction,
+    );
+    return hasLeader && !this.isOnSchedule(nowMs, deadlineMs);
+  }
 }
 
 /** Returns whether a further copy of the response would only compete with `transfers` for the client's link. */
 export function isCopyUseless(transfers: readonly Transfer[], deadlineMs: number): boolean {
-  const nowMs = performance.now();
-  return (
-    transfers.some((transfer) => transfer.isOnSchedule(nowMs, deadlineMs)) ||
-    transfers.filter((transfer) => nowMs < transfer.stallAtMs).length > 1
-  );
+  return transfers.some((transfer) => transfer.isOnSchedule(performance.now(), deadlineMs));
 }

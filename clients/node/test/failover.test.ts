@@ -278,6 +278,13 @@ await test("leaves a replica whose large response stalls", async () => {
   client.close();
 });
 
+await test("passes two replicas whose large responses are too slow", { timeout: 30_000 }, async () => {
+  const slowPage = createSlowPage(1000, { partCount: 0 });
+  const client = await connectClient([slowPage, slowPage, createSlowPage(1, { partCount: 0 })]);
+  assert.equal((await client.readChanges({})).cursor, "c");
+  client.close();
+});
+
 await test("accepts a cart as read", async () => {
   const client = await connectClient([execute]);
   const items = [{ event: 7, section: 0, count: 1 }];

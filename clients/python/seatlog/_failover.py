@@ -181,8 +181,8 @@ class Failover:
                 # The response to a command is its only evidence.
                 if call.body is not None:
                     return True
-                is_copy = not target.transfer and is_copy_useless(state.list_transfers(), deadline_s)
-                is_cancelled = state.has_ended or is_copy
+                is_useless = target.transfer.is_outrun if target.transfer else is_copy_useless
+                is_cancelled = state.has_ended or is_useless(state.list_transfers(), deadline_s)
                 if not is_cancelled:
                     target.transfer = target.transfer or Transfer()
                     target.transfer.record_progress(received_bytes, total_bytes)
@@ -191,7 +191,8 @@ class Failover:
             # It also runs after the call has ended, so that a late response ends the suspicion.
             def handle_result(result: HttpResponse | TransportFailure) -> None:
                 if is_cancelled:
-                    target.replica.suspected_until_s = 0
+                    is_slow = target.transfer and not target.transfer.is_on_schedule(deadline_s)
+                    target.replica.suspected_until_s = time.monotonic() + _SUSPICION_S if is_slow else 0
                     events.put((target, "cancelled"))
                     return
                 if target.transfer:
@@ -240,7 +241,8 @@ class Failover:
                 if isinstance(attempt, Answer):
                     return attempt
                 if attempt == "cancelled":
-                    target.request = None
+                    target.request = target.transfer = None
+                    target.not_before_s = time.monotonic()
                 elif attempt == "sent":
                     hedge_at_s = time.monotonic() + self._hedge_delay_s + call.wait_s
                     state.withdraw_attempts()

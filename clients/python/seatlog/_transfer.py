@@ -26,7 +26,12 @@ class Transfer:
         is_fast = elapsed_s < _STALL_S or elapsed_s <= self._received_fraction * (deadline_s - self._start_s)
         return self.is_decoding or (is_fast and self.is_active())
 
+    def is_outrun(self, transfers: Sequence["Transfer"], deadline_s: float) -> bool:
+        """A slow transfer continues only while it leads, since all may share the client's link."""
+        has_leader = any(t.is_active() and t._received_fraction > self._received_fraction for t in transfers)
+        return has_leader and not self.is_on_schedule(deadline_s)
+
 
 def is_copy_useless(transfers: Sequence[Transfer], deadline_s: float) -> bool:
     """Whether a further copy of the response would only compete with the transfers for the client's link."""
-    return any(t.is_on_schedule(deadline_s) for t in transfers) or sum(t.is_active() for t in transfers) > 1
+    return any(t.is_on_schedule(deadline_s) for t in transfers)

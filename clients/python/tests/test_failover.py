@@ -160,6 +160,13 @@ class FailoverTest(unittest.TestCase):
         client = self.connect_client(create_slow_page(1, [], stalls=True), create_slow_page(1, []))
         self.assertEqual(client.read_changes().cursor, "c")
 
+    def test_passes_two_replicas_whose_large_responses_are_too_slow(self) -> None:
+        sent_parts: list[int] = []
+        slow_page = create_slow_page(1000, sent_parts)
+        client = self.connect_client(slow_page, slow_page, create_slow_page(1, []))
+        self.assertEqual(client.read_changes().cursor, "c")
+        self.assertLess(len(sent_parts), 500)
+
     def test_backs_off_while_an_outcome_is_unknown(self) -> None:
         result = hold_seat(self.connect_client(FAILURES["an unknown outcome"], timeout_s=3))
         self.assertIsInstance(result, Unknown)

@@ -79,6 +79,8 @@ public final class FeedArchive {
 
             RangeSet<Long> missingRanges = copyRanges(content, store, replicas);
             ImmutableRangeSet<Long> coverage = segments.getCoverage();
+            // Damage can also precede the span.
+            missingRanges.addAll(coverage.complement().intersection(damagedRanges));
             RangeSet<Long> skippedRanges = TreeRangeSet.create();
             if (!coverage.isEmpty()) {
                 skippedRanges.addAll(
@@ -112,7 +114,7 @@ public final class FeedArchive {
             }
         }
         if (content.getSpan().isEmpty()) {
-            return ImmutableRangeSet.of();
+            return TreeRangeSet.create();
         }
         Range<Long> span = content.getSpan().span();
         SegmentMap segments = store.getSegmentMap();

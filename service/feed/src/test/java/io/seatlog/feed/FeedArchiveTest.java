@@ -150,8 +150,11 @@ class FeedArchiveTest {
         }
 
         replica.isReachable = false;
-        Damage.EMPTIED.damageFile(FeedStore.listSegmentFiles(archive).getFirst());
-        assertThat(updateArchive().missingRanges().contains(9 * SECOND)).isTrue();
+        for (Path segment : FeedStore.listSegmentFiles(archive)) {
+            Damage.EMPTIED.damageFile(segment);
+        }
+        assertThat(updateArchive().missingRanges())
+                .matches(ranges -> ranges.contains(SECOND) && ranges.contains(9 * SECOND));
     }
 
     @Test
