@@ -10,6 +10,7 @@ import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Membership;
 import io.seatlog.replica.ReplicaStorage;
 import io.seatlog.storage.StorageException;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The machine of one member ID, which is its index, in a cluster whose epoch changes. */
@@ -28,6 +29,9 @@ final class EpochHost extends Machine {
 
     /** Whether its last process has stopped because the binary is too old. */
     boolean isTooOld;
+
+    /** Applied at each start. */
+    UnaryOperator<CoreConfig> adjustConfig = UnaryOperator.identity();
 
     private final EpochObserver observer;
     private final Network network;
@@ -63,9 +67,9 @@ final class EpochHost extends Machine {
                 return historyMicros;
             }
         };
-        return context.scenario()
+        return adjustConfig.apply(context.scenario()
                 .createConfig(index, lookahead, admissionStep)
-                .withMembership(Membership.createFirst(index, context.scenario().thresholds(), support));
+                .withMembership(Membership.createFirst(index, context.scenario().thresholds(), support)));
     }
 
     /** Does nothing if the replica is running. */

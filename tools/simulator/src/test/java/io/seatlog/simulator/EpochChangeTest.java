@@ -12,6 +12,9 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Promotion;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.HeapBudget;
+import io.seatlog.core.model.HeapPlanner;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
 import io.seatlog.simulator.Network.Effect;
@@ -22,9 +25,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -79,6 +84,60 @@ class EpochChangeTest {
 
             getHost(2).startProcess();
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newcomerWhoseHeapWouldStopTheClusterStaysALearner(boolean isCancelled) {
+        runScript(3, () -> {
+            requestChange(0, planMembers(0, 1, 2, 3));
+            getHost(3).adjustConfig = EpochChangeTest::fillHeapWithState;
+            getHost(3).startProcess();
+            advanceTime(15 * SECOND);
+
+            assertThat(getEpoch().members()).hasSize(3);
+            assertThat(getProcess(0).getStatus().notices())
+                    .singleElement()
+                    .asString()
+                    .contains("The newcomers cannot vote yet: member-3 objects: its heap would leave 768 MiB");
+            if (isCancelled) {
+                changeEpoch(getEpoch().createSuccessor().withPromotion(Promotion.NONE));
+            } else {
+                getHost(3).stopProcess();
+                getHost(3).adjustConfig = UnaryOperator.identity();
+                getHost(3).startProcess();
+                waitUntil(() -> getEpoch().members().size() == 4);
+            }
+        });
+    }
+
+    private static CoreConfig fillHeapWithState(CoreConfig config) {
+        long limitBytes = 1 << 30;
+        HeapBudget heap = config.heap();
+        var planner = new HeapPlanner() {
+            @Override
+            public HeapBudget planHeap(HeapBudget current, Map<String, Long> capacity) {
+                return current;
+            }
+
+            @Override
+            public long computeMaxExcessBytes(Map<String, Long> capacity) {
+                return limitBytes;
+            }
+        };
+        return new CoreConfig(
+                config.thresholds(),
+                config.self(),
+                config.identity(),
+                config.retryWindowMicros(),
+                config.maxBatchCommands(),
+                config.lookahead(),
+                config.snapshotIntervalMicros(),
+                new HeapBudget(heap.retentionBytes(), heap.maxStoreBytes(), heap.maxQueuedBytes(), limitBytes, 0),
+                config.admissionHeadroom(),
+                config.admissionStep(),
+                config.earlyExecutionFilterBits(),
+                config.membership().withHeapPlanner(planner));
     }
 
     @Test

@@ -77,8 +77,11 @@ public final class CatchUpMonitor {
     public void addNotices(List<String> notices, boolean hasDisputedPeer) {
         if (isWaitingForSmallerTable()) {
             notices.add("This replica needs a snapshot, but its peers' deduplication table exceeds the "
-                    + (config.heap().maxDeduplicationBytes() >> 20) + " MiB that its heap allows. They refuse commands"
-                    + " until the table has shrunk, for up to one retry window. Give it the same -Xmx as its peers.");
+                    + (config.heap().maxDeduplicationBytes() >> 20) + " MiB that its heap allows."
+                    + (config.isLearner()
+                            ? ""
+                            : " They refuse commands until the table has shrunk, for up to one retry window.")
+                    + " Give it the same -Xmx as its peers.");
         }
         if (isTooSlow && hasDisputedPeer && fetcher.getReceivedRatio() == 0) {
             notices.add("This replica needs a snapshot, but peers with disputed results send none;"

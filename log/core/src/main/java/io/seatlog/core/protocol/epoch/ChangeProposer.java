@@ -162,7 +162,7 @@ public final class ChangeProposer {
     private Optional<String> findHeapObjection(Epoch successor) {
         try {
             HeapPlanner planner = config.membership().heapPlanner();
-            long oldMaxBytes = config.heap().maxDeduplicationBytes();
+            long oldMaxBytes = findCurrentMaxBytes(successor);
             long oldExcessBytes =
                     planner.computeMaxExcessBytes(config.getEpoch().capacity());
             long maxBytes = config.planHeap(successor).maxDeduplicationBytes();
@@ -186,6 +186,20 @@ public final class ChangeProposer {
         } catch (IllegalArgumentException exception) {
             return Optional.of(String.valueOf(exception.getMessage()));
         }
+    }
+
+    /** A learner's limit of the table binds the cluster only from its promotion on, so that replaces the voters' limit. */
+    private long findCurrentMaxBytes(Epoch successor) {
+        long ownMaxBytes = config.heap().maxDeduplicationBytes();
+        if (!isLearner || !successor.hasMember(config.membership().memberId())) {
+            return ownMaxBytes;
+        }
+        return detector.getPeers().stream()
+                .map(peer -> peer.heartbeat)
+                .filter(Objects::nonNull)
+                .mapToLong(heartbeat -> heartbeat.table().maxBytes())
+                .min()
+                .orElse(ownMaxBytes);
     }
 
     public void onReply(int sender, ChangeReply reply) {
