@@ -47,8 +47,11 @@ public final class FeedPeers implements AutoCloseable {
         }
     }
 
-    /** Replaces the connections. {@code replicas} must not include this one. */
+    /** Replaces the connections, unless this is closed. {@code replicas} must not include this one. */
     public synchronized void connectPeers(List<ReplicaConfig> replicas, int maxFailures) {
+        if (eventLoops.isShuttingDown()) {
+            return;
+        }
         List<GrpcFeedPeer> previousPeers = peers;
         peers = replicas.stream()
                 .map(replica -> new GrpcFeedPeer(options, replica, eventLoops))
