@@ -81,6 +81,23 @@ class DegradedMinorityTest {
                 DEGRADED_MASK, script -> script.cluster.listHosts(DEGRADED_MASK).forEach(Host::stopProcess));
     }
 
+    @Test
+    void secondCrashDelaysHotSeatsByLessThanOneSecond() {
+        LoadedCluster.runScript(script -> {
+            script.setSeatCount(3);
+            script.cluster.listHosts(0b00010).forEach(Host::stopProcess);
+            script.runLoad(ALL, 200, 20, 4 * SECOND);
+            long startMicros = script.scheduler.getTime();
+
+            script.cluster.listHosts(0b00001).forEach(Host::stopProcess);
+            script.runLoad(ALL & ~DEGRADED_MASK, 120, 20, 2 * SECOND);
+            script.scheduler.advanceTime(3 * SECOND);
+
+            assertThat(script.computeExecutedRatio(startMicros, FOREVER, SECOND))
+                    .isOne();
+        });
+    }
+
     private static void checkBusyReplicas(int faultyMask, Consumer<LoadedCluster> fault) {
         assertThat(countAnswers(runBusyLoad(RATE, fault), ~faultyMask, Outcome.EXECUTED))
                 .isEqualTo(22 * RATE * 3 / 5);
