@@ -5,6 +5,6 @@
 **Cause.** That stop can come within milliseconds of the start. The first sample of the read side then connected the feed to its peers after `FeedPeers` had closed, so that nothing closed those channels, and their event loop had ended.
 Tests stop only replicas that have served.
 
-**Fix.** A closed `FeedPeers` connects to nothing. It has no cost.
+**Fix.** A closed `FeedPeers` connects to nothing. It has no cost. Ten further starts logged no error.
 
 **Test.** `FeedPeersTest.createsNoChannelAfterClose`.

@@ -42,12 +42,15 @@ My first version lowered the minimum alone, and left streams at it for good: the
 
 Nothing is abandoned, so large messages still cross. The bursts of any stream with a limit below 1.6 MB/s shrink; faster streams are unchanged.
 
-`bench` repeated the first case on five processes, at a load average above 120:
+`bench` repeated the first case on five processes, at load averages of about 90 to 130:
 
 | 280 KB/s, 10,000 commands/s for 3 s | Refusals end after the overload | Unknown | Slowest answer, with retries |
 |---|---|---|---|
 | Before | Not within 42 s | 18,735 | 10.5 s |
-| After | 3 s | 0 | 6.3 s |
+| A version that applied the rules at any rate, and regained by doubling | 3 s | 0 | 6.3 s |
+| The fix | 7 s | 3 | 9.5 s |
+
+Each row is one run. The last executed 19,900 commands and the second 11,600, so they do not compare the two versions.
 
 **Cost.** On such a path, a lost datagram waits for its retransmission.
 
