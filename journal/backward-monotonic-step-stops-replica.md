@@ -22,7 +22,11 @@ reconnect to restarted peers, because the timers of Netty and Guava stalled. A s
 **So was the second.** It threw from every reading, and the paths that wake or stop a worker read the clock too. A third independent tester (a model) saw an idle
 replica hang in 7 of 8 steps, and an embedded `close()` release nothing. The clock now always continues, and reports the step once, on another thread.
 The same tester then stalled a replica with 100 steps of 0.9 s, so steps that the clock has not regained now add up (`reportsSmallBackwardStepsOnlyIfTheClockDoesNotRegainThem`).
-A step during the start, before the replica reads this clock, is not reported: one of ten such runs left the seat map hanging.
-Further steps during the stop delay the exit by the time that the clock loses, as a fourth tester showed. Neither case has a fix or a test.
+
+**A step during the start** was not reported, since the clock was first read after the replay of the log. With a step of an hour just after the server had created its first timers, the replica
+was ready and its seat map hung, in 4 of 4 runs. The server now reads the clock before it creates a timer, and the start fails with the same message, in 4 of 4. A first version reported the step on
+another thread, which met a half-constructed replica. `largeBackwardStepBeforeTheFirstReaderFailsOneCheck` covers the check; that the server calls it was shown only on processes, with a preloaded library.
+
+Further steps during the stop delay the exit by the time that the clock loses, as a fourth tester showed. Every timeout of the JVM uses that clock, so this is left to the supervisor's SIGKILL. It has no test.
 
 **Tests.** In `MonotonicClockTest`, `continuesAfterBackwardStepOfAwakeClock` and `reportsLargeBackwardStepOnceToEachExistingReader`.

@@ -30,10 +30,16 @@ final class Machine implements Environment {
     private final LongSupplier monotonicClock = MONOTONIC_CLOCK.createReader(this::reportBackwardStep);
 
     Machine(RelayTransport transport, InstantSource wallClock, Consumer<Throwable> onFailure) {
+        MONOTONIC_CLOCK.checkNoLargeStep();
         this.transport = transport;
         peers = new PeerConnections(transport);
         this.wallClock = wallClock;
         this.onFailure = onFailure;
+    }
+
+    /** A large backward step from now on makes the next constructor fail. */
+    static void monitorClock() {
+        MONOTONIC_CLOCK.readMicros();
     }
 
     List<Worker<?>> getWorkers() {
@@ -59,8 +65,7 @@ final class Machine implements Environment {
 
     /** Uses another thread, since the clock's reader can hold a lock or be an event loop. */
     private void reportBackwardStep(long stepMicros) {
-        var cause = new IllegalStateException("the system's monotonic clock has stepped back by " + stepMicros / 1000
-                + " ms; check the clock source and restart the replica");
+        IllegalStateException cause = MonotonicClock.createStepError(stepMicros);
         Thread.ofPlatform().name("seatlog-clock-failure").start(() -> onFailure.accept(cause));
     }
 

@@ -89,6 +89,19 @@ final class MonotonicClock {
         };
     }
 
+    /** @throws IllegalStateException after a large backward step since the last reading */
+    void checkNoLargeStep() {
+        var _ = createReader(stepMicros -> {
+                    throw createStepError(stepMicros);
+                })
+                .getAsLong();
+    }
+
+    static IllegalStateException createStepError(long stepMicros) {
+        return new IllegalStateException("the system's monotonic clock has stepped back by " + stepMicros / 1000
+                + " ms; check the clock source and restart the replica");
+    }
+
     long readMicros() {
         // Both are read before the clock, so that a concurrent call neither looks like a step nor compensates one
         // twice.

@@ -172,9 +172,18 @@ public final class Replica implements CommandLog, AutoCloseable {
                 "peerAddresses has %s entries, expected %s",
                 peerAddresses.size(),
                 options.thresholds().replicaCount());
+        monitorClock();
         var transportOptions = new TransportOptions(
                 options.clusterId(), options.computeFingerprint(), options.self(), peerAddresses, credentials);
         return start(options, stateMachine, Transports.create(transportOptions), listener);
+    }
+
+    /**
+     * From now on, a large backward step of the system's monotonic clock makes the next start fail. Call it
+     * before creating timers, which such a step would stall.
+     */
+    public static void monitorClock() {
+        Machine.monitorClock();
     }
 
     /** Replays the data directory and starts. Takes ownership of {@code transport} and of an empty state machine. */

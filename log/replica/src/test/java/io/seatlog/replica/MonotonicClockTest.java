@@ -1,6 +1,7 @@
 package io.seatlog.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,6 +92,16 @@ class MonotonicClockTest {
 
         assertThat(second.getAsLong()).isEqualTo(EPOCH);
         assertThat(steps).containsExactly(30 * SECOND, 30 * SECOND);
+    }
+
+    @Test
+    void largeBackwardStepBeforeTheFirstReaderFailsOneCheck() {
+        var clock = new MonotonicClock(() -> awakeMicros, () -> wallMicros, directory.resolve("missing"));
+        clock.readMicros();
+        awakeMicros -= 30 * SECOND;
+
+        assertThatIllegalStateException().isThrownBy(clock::checkNoLargeStep).withMessageContaining("by 30000 ms");
+        clock.checkNoLargeStep();
     }
 
     @Test

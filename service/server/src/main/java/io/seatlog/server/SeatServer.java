@@ -173,6 +173,7 @@ public final class SeatServer implements AutoCloseable {
             int maxClusterVersion,
             int assumedVersion)
             throws IOException {
+        Replica.monitorClock();
         ReplicaConfig listener = config.getReplica(name).withHost(listenHost);
         var replicas = new ArrayList<>(config.replicas());
         replicas.set(config.getReplicaIndex(name), listener);
