@@ -2,60 +2,124 @@ package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.core.protocol.clock.PresentTime;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The wall clock, less its confirmed lead, bounds the age of a stale read. */
+/** The time from which R2 counts the age of a stale read. */
 class PresentTimeTest extends ClockScenario {
-    private long getWallEstimateError(int replica) {
-        var leadMicros = new AtomicLong();
-        getReplica(replica).runStep(core -> leadMicros.set(core.getConfirmedWallLeadMicros()));
-        return getReplica(replica).clockOffsetMicros - leadMicros.get();
+    private final PresentTime presentTime = new PresentTime(
+            () -> cluster.getTime() + getReplica(R2).monotonicOffsetMicros,
+            () -> cluster.getTime() + getReplica(R2).clockOffsetMicros);
+
+    @BeforeEach
+    void startObservedCluster() {
+        startWideAreaCluster();
+        publishOffsets();
+        cluster.setRewriteRule(packet -> {
+            if (packet.receiver() == R2 && getReplica(R2).isRunning()) {
+                publishOffsets();
+                presentTime.detectPause(List.of(packet.message()));
+            }
+            return packet;
+        });
     }
 
-    @Test
-    void wallClockShowsASuspensionUntilClusterTimeHasCaughtUp() {
-        startWideAreaCluster();
-        suspendMachines(15 * SECOND, R2);
+    private void publishOffsets() {
+        getReplica(R2).runStep(core -> presentTime.setOffsets(core.getClockOffsets()));
+    }
 
+    private long getPresentError() {
+        publishOffsets();
+        return presentTime.readPresentMicros() - cluster.getTime();
+    }
+
+    private void assertPresentStaysCorrect() {
         for (int step = 0; step < 300; step++) {
-            assertThat(getWallEstimateError(R2)).isBetween(-2 * MAX_ERROR, 2 * MAX_ERROR);
+            assertThat(getPresentError()).isBetween(-2 * MAX_ERROR, 2 * MAX_ERROR);
             runFor(10 * MILLISECOND);
         }
     }
 
-    private long getStoredTimeAge(int replica) {
-        var storedMicros = new AtomicLong();
-        getReplica(replica).runStep(core -> storedMicros.set(core.getStoredMicros()));
-        return cluster.getTime() - storedMicros.get();
+    /** Returns the heartbeats that were sent to R2 meanwhile. */
+    private List<Packet> freezeAndListQueuedHeartbeats() {
+        cluster.sentPackets.clear();
+        freezeReplica(10 * SECOND);
+        return cluster.sentPackets.stream()
+                .filter(packet -> packet.receiver() == R2 && packet.hasType(Heartbeat.class))
+                .toList();
+    }
+
+    @Test
+    void wallClockShowsASuspensionUntilClusterTimeHasCaughtUp() {
+        suspendMachines(15 * SECOND, R2);
+
+        assertPresentStaysCorrect();
     }
 
     @Test
     void peersShowAPauseThatBothClocksOmit() {
-        startWideAreaCluster();
         freezeReplica(10 * SECOND);
+        runFor(SECOND);
 
+        assertPresentStaysCorrect();
+    }
+
+    @Test
+    void queuedHeartbeatsUnderstateNoPause() {
+        List<Packet> queued = freezeAndListQueuedHeartbeats();
+
+        // Those of the first 500 ms could also have arrived without a pause.
+        queued.subList(0, queued.size() / 20).forEach(cluster::deliverPacket);
+        for (Packet packet : queued.subList(queued.size() / 20, queued.size())) {
+            assertThat(getPresentError()).isNotNegative();
+            cluster.deliverPacket(packet);
+            getReplica(R2).runStep(ReplicaCore::runTimers);
+        }
+        runFor(SECOND);
+        assertPresentStaysCorrect();
+    }
+
+    @Test
+    void pauseStaysKnownWhileTheRestOfTheQueueIsLate() {
+        List<Packet> queued = freezeAndListQueuedHeartbeats();
+        queued.subList(0, queued.size() / 10).forEach(cluster::deliverPacket);
+        partitionReplicas(R2);
+        getReplica(R2).pauseProcess();
         runFor(2 * SECOND);
-        assertThat(getStoredTimeAge(R2)).isLessThan(SECOND);
+        getReplica(R2).resumeProcess();
+        runFor(SECOND);
+
+        assertThat(getPresentError()).isNotNegative();
+    }
+
+    @Test
+    void jumpsOfAMinorityAreNoPause() {
+        getReplica(R0).monotonicOffsetMicros = HOUR;
+        getReplica(R1).monotonicOffsetMicros = HOUR;
+        setClockOffsets(HOUR, R0, R1);
+
+        assertPresentStaysCorrect();
     }
 
     @Test
     @ExpectedToFail(value = "journal/stale-read-understates-age.md", withExceptions = AssertionError.class)
     void pauseThatBothClocksOmitIsKnownAtOnce() {
-        startWideAreaCluster();
         freezeReplica(10 * SECOND);
 
-        assertThat(Math.min(getStoredTimeAge(R2), -getWallEstimateError(R2))).isLessThan(SECOND);
+        assertThat(getPresentError()).isGreaterThan(-SECOND);
     }
 
     @Test
     void peersExplainAStepOfTheWallClock() {
-        startWideAreaCluster();
         setClockOffsets(HOUR, R2);
-        assertThat(getWallEstimateError(R2)).isGreaterThan(HOUR - MAX_ERROR);
+        assertThat(getPresentError()).isGreaterThan(HOUR - MAX_ERROR);
 
         runFor(SECOND);
-        assertThat(getWallEstimateError(R2)).isBetween(-MAX_ERROR, MAX_ERROR);
+        assertThat(getPresentError()).isBetween(-MAX_ERROR, MAX_ERROR);
     }
 }

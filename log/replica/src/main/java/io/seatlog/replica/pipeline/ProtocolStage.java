@@ -9,6 +9,7 @@ import io.seatlog.core.execution.ExecutorOutput;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.core.protocol.clock.PresentTime;
 import io.seatlog.core.protocol.runtime.CriticalPeers;
 import io.seatlog.core.protocol.runtime.CriticalPeers.Urgency;
 import io.seatlog.core.protocol.runtime.Output;
@@ -45,6 +46,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private final AtomicLong executorBacklogBytes;
     private final long maxBacklogBytes;
     private final Consumer<Output> onOutput;
+    private final PresentTime presentTime;
     private final StatusPublisher publisher;
     private final IdleHeartbeats idleHeartbeats = new IdleHeartbeats();
     private final LoadMeter loadMeter = new LoadMeter();
@@ -55,9 +57,6 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile boolean isStoreFull;
     private volatile long hedgingDelayMicros;
     private volatile SnapshotPriority snapshotPriority = SnapshotPriority.BACKGROUND;
-    private volatile long clusterOffsetMicros;
-    private volatile long confirmedWallLeadMicros;
-    private volatile long storedMicros;
     private volatile long syncedPosition;
     private volatile double executorRate;
     private volatile Epoch epoch;
@@ -93,7 +92,8 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         announceEpoch();
         core.start();
         criticalPeers = core.getCriticalPeers();
-        publishClock();
+        presentTime = new PresentTime(environment::readMonotonicMicros, environment::readWallMicros);
+        presentTime.setOffsets(core.getClockOffsets());
         publisher = new StatusPublisher(() -> this.core.getStatus());
         queue = new MonitoredStage<>(environment, this);
     }
@@ -131,6 +131,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     }
 
     void receiveEnvelope(int peer, Envelope envelope, int byteCount) {
+        presentTime.detectPause(envelope.messages());
         if (!idleHeartbeats.offerEnvelope(peer, envelope, () -> ClockReading.readClocks(environment))) {
             Urgency urgency = criticalPeers.classifyEnvelope(peer, envelope);
             var input =
@@ -194,18 +195,11 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     }
 
     long readClusterMicros() {
-        return environment.readMonotonicMicros() + clusterOffsetMicros;
+        return presentTime.readClusterMicros();
     }
 
     long readPresentMicros() {
-        long wallEstimateMicros = environment.readWallMicros() - confirmedWallLeadMicros;
-        return Math.max(readClusterMicros(), Math.max(wallEstimateMicros, storedMicros));
-    }
-
-    private void publishClock() {
-        clusterOffsetMicros = core.getClusterOffsetMicros();
-        confirmedWallLeadMicros = core.getConfirmedWallLeadMicros();
-        storedMicros = core.getStoredMicros();
+        return presentTime.readPresentMicros();
     }
 
     SnapshotPriority getSnapshotPriority() {
@@ -282,7 +276,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         isStoreFull = core.isStoreFull();
         criticalPeers = core.getCriticalPeers();
         hedgingDelayMicros = core.getHedgingDelayMicros();
-        publishClock();
+        presentTime.setOffsets(core.getClockOffsets());
         idleHeartbeats.setIdle(core.isIdle());
         publisher.publishIfDue(now);
         long remainingMicros = coreMonotonicMicros + pauseMicros - now;

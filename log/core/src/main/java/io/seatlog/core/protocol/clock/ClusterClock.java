@@ -15,6 +15,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -41,6 +42,8 @@ public final class ClusterClock {
     private static final long SAMPLE_GRACE = 400_000;
 
     private static final long NO_OFFSET = Long.MIN_VALUE;
+
+    private static final long NO_ECHO = 0;
 
     private enum Phase {
         /** The offset is that of the wall clock, and no timestamp is taken from it. */
@@ -77,8 +80,10 @@ public final class ClusterClock {
     private long offset;
     /** When the wall clock last gained on the monotonic clock, which a pause of the machine can cause. */
     private long wallGainedAt;
-    /** See {@link #getConfirmedWallLeadMicros}. */
+    /** See {@link PresentTime.Offsets}. */
     private long confirmedWallLead;
+
+    private long confirmedAt;
 
     private StoredTime storedTime = StoredTime.UNKNOWN;
     /** The stored time plus half of the time since, with little for a jump. The log's stored time precedes its last commands. */
@@ -125,6 +130,7 @@ public final class ClusterClock {
         offset = previous.offset;
         wallGainedAt = previous.wallGainedAt;
         confirmedWallLead = previous.confirmedWallLead;
+        confirmedAt = previous.confirmedAt;
         abandonedOffset = previous.abandonedOffset;
         storedTime = previous.storedTime;
         leadOverMajority = previous.leadOverMajority;
@@ -231,9 +237,8 @@ public final class ClusterClock {
         return wallOffset - offset;
     }
 
-    /** Returns {@link #getWallClockLeadMicros} as it was when a majority last confirmed that cluster time had not stood still. */
-    public long getConfirmedWallLeadMicros() {
-        return confirmedWallLead;
+    public PresentTime.Offsets getOffsets() {
+        return new PresentTime.Offsets(offset, confirmedWallLead, confirmedAt);
     }
 
     /** Returns how far cluster time is ahead of the wall clocks of a majority; negative if it is behind them. */
@@ -394,7 +399,7 @@ public final class ClusterClock {
         long maxWallOffset = offset + FutureRequestId.MAX_LEAD_MICROS + retryWindowMicros;
         maxLagMicros = readings.findMajorityUpperBound(offset, maxWallOffset) - offset;
         verifiedAt = findVerificationTime(maxWallOffset);
-        confirmWallLead();
+        confirmOffsets();
         // The first majority after a discard may include a fast clock, which the remaining samples would outvote.
         hasAppliedSamples = hasAppliedSamples
                 || getMaxLagMicros() == 0
@@ -411,12 +416,11 @@ public final class ClusterClock {
         return Math.max(getStoredOffset(), readings.findSupportedOffset(getWrongClockThreshold(), storedWallOffset));
     }
 
-    private void confirmWallLead() {
-        long agreeingPeerCount = samplesByPeer.values().stream()
-                .filter(sample -> sample.echoedMicros >= wallGainedAt
-                        && sample.reading.cluster().lower() <= offset + ClockJumpFilter.STANDSTILL_THRESHOLD)
-                .count();
-        if (agreeingPeerCount + 1 >= majoritySize) {
+    private void confirmOffsets() {
+        long echoedAt = findMajorityEcho(
+                sample -> sample.reading.cluster().lower() <= offset + ClockJumpFilter.STANDSTILL_THRESHOLD);
+        confirmedAt = Math.max(confirmedAt, echoedAt);
+        if (echoedAt >= wallGainedAt && echoedAt != NO_ECHO) {
             confirmedWallLead = wallOffset - offset;
         }
     }
@@ -427,14 +431,22 @@ public final class ClusterClock {
      */
     private long findVerificationTime(long maxWallOffset) {
         long coveredOffset = offset + maxLagMicros + ClockJumpFilter.STANDSTILL_THRESHOLD;
+        return findMajorityEcho(sample -> sample.reading.wall().lower() <= coveredOffset
+                || sample.reading.wall().upper() > maxWallOffset);
+    }
+
+    /** Returns the latest own time that a majority has echoed in the samples that count, or {@link #NO_ECHO}. */
+    private long findMajorityEcho(Predicate<Sample> isCounted) {
         long[] echoes = samplesByPeer.values().stream()
-                .filter(sample -> sample.reading.wall().lower() <= coveredOffset
-                        || sample.reading.wall().upper() > maxWallOffset)
+                .filter(isCounted)
                 .mapToLong(Sample::echoedMicros)
                 .sorted()
                 .toArray();
         int peerCount = majoritySize - 1;
-        return peerCount == 0 || echoes.length < peerCount ? 0 : echoes[echoes.length - peerCount];
+        if (peerCount == 0) {
+            return monotonicMicros;
+        }
+        return echoes.length < peerCount ? NO_ECHO : echoes[echoes.length - peerCount];
     }
 
     /**
