@@ -89,6 +89,11 @@ class EpochReplayTest {
             return commitProposal(createProposal(builder.build()));
         }
 
+        LogWriter skipCommand() {
+            timestamp += 5 * SECOND;
+            return this;
+        }
+
         LogWriter commitSeal() {
             timestamp += SECOND;
             seal = new Seal(
@@ -202,6 +207,21 @@ class EpochReplayTest {
         }
 
         assertThat(recorder.numbers).isEmpty();
+    }
+
+    @Test
+    void snapshotAfterTheSameSealMustHaveTheCommandsOfTheEarlierEpoch() {
+        writeLog("original", EpochReplayTest::startSecondEpoch);
+        writeLog(
+                "forked",
+                log -> log.skipCommand()
+                        .commitSeal()
+                        .reachEnd()
+                        .startEpoch(true)
+                        .commitCommand());
+        advanceSnapshot("forked");
+
+        assertThatThrownBy(() -> replayLogs("original", "forked")).hasMessageContaining("compare the exports");
     }
 
     private static LogWriter startSecondEpoch(LogWriter log) {

@@ -13,6 +13,7 @@ import io.seatlog.core.model.RetainedSums;
 import io.seatlog.core.model.Seal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ public final class OfflineEpochExecutor {
     private final CommandApplier applier;
     private final boolean assumesIdlePeers;
     private final List<UndeterminedCommand> undeterminedCommands = new ArrayList<>();
+
+    /** Those of the executed epochs, by the epoch's end. */
+    private final Map<Long, List<StoredHistory>> historiesByEnd = new TreeMap<>();
+
+    private List<StoredHistory> histories = List.of();
     private Epoch epoch;
     private long watermark;
     /** The directories from which the state comes. */
@@ -97,13 +103,21 @@ public final class OfflineEpochExecutor {
             stateMachine.startEpoch(epoch);
         }
         Snapshot firstState = continuesState ? captureState(seal) : null;
-        var executor = new OfflineExecutor(sources.stream()
+        if (continuesState) {
+            historiesByEnd.put(watermark, histories);
+        }
+        histories = sources.stream()
                 .map(directory -> new StoredHistory(
                         directory.name(),
                         epoch.members().size(),
                         directory.getSnapshotEpochNumber() == number ? directory.snapshot() : firstState,
+                        directory.getSnapshotEpochNumber() == number && directory.snapshot() != null,
                         directory.listRecords(number)))
-                .toList());
+                .toList();
+        // A snapshot of this epoch replaces the state of the earlier ones.
+        historiesByEnd.forEach((endMicros, earlierHistories) ->
+                earlierHistories.forEach(earlier -> histories.forEach(later -> earlier.checkSumsOf(later, endMicros))));
+        var executor = new OfflineExecutor(histories);
         watermark = executor.executeInstances(applier, assumesIdlePeers);
         undeterminedCommands.addAll(executor.listUndeterminedCommands());
         sourceNames = sources.stream().map(StoredEpochs::name).toList();

@@ -66,7 +66,10 @@ public final class OfflineExecutor {
     /** @throws IllegalArgumentException if {@code histories} have forked, or one is too old to tell */
     public OfflineExecutor(List<StoredHistory> histories) {
         this.histories = histories;
-        latest = Collections.max(histories, Comparator.comparingLong(StoredHistory::getSnapshotWatermark));
+        latest = Collections.max(
+                histories,
+                Comparator.comparingLong(StoredHistory::getSnapshotWatermark)
+                        .thenComparing(StoredHistory::hasOwnSnapshot));
         latestSnapshot = latest.snapshot;
 
         decidedByCoordinator = Stream.generate(IntervalSet::new)

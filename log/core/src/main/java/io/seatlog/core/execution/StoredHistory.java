@@ -9,6 +9,7 @@ import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.TimestampVector;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,15 +24,30 @@ import org.jspecify.annotations.Nullable;
 
 /** The snapshot and the logged decisions of one data directory in one epoch. */
 public final class StoredHistory {
+    /**
+     * How far the log of a running replica can end before a peer's snapshot, since it omits announcements for which no command
+     * waits. No cluster gets from old copies to a snapshot in this time.
+     */
+    private static final long MAX_LOG_LAG_MICROS = 2_000_000;
+
     final @Nullable Snapshot snapshot;
     final List<IntervalSet> decidedByCoordinator;
     final Map<InstanceId, Proposal> proposals = new HashMap<>();
     final NavigableMap<InstanceId, TimestampVector> committedDeps = new TreeMap<>();
     private final String name;
 
+    /** False if {@link #snapshot} is the state at the start of the epoch, computed from the logs. Its sums have no history. */
+    private final boolean hasOwnSnapshot;
+
     /** @param name identifies the directory in errors */
     public StoredHistory(String name, int replicaCount, @Nullable Snapshot snapshot, List<Message> records) {
+        this(name, replicaCount, snapshot, snapshot != null, records);
+    }
+
+    StoredHistory(
+            String name, int replicaCount, @Nullable Snapshot snapshot, boolean hasOwnSnapshot, List<Message> records) {
         this.name = name;
+        this.hasOwnSnapshot = hasOwnSnapshot;
         this.snapshot = snapshot;
         decidedByCoordinator =
                 Stream.generate(IntervalSet::new).limit(replicaCount).toList();
@@ -40,6 +56,10 @@ public final class StoredHistory {
 
     long getSnapshotWatermark() {
         return snapshot == null ? 0 : snapshot.watermark();
+    }
+
+    boolean hasOwnSnapshot() {
+        return hasOwnSnapshot;
     }
 
     EpochState getEpochState() {
@@ -51,8 +71,22 @@ public final class StoredHistory {
         boolean hasOtherDecision = committedDeps.entrySet().stream()
                 .anyMatch(commit -> other.isDecided(commit.getKey())
                         && !commit.getValue().equals(other.committedDeps.get(commit.getKey())));
+        checkSameHistory(!hasOtherDecision, other);
+        checkSumsOf(other, other.getEndMicros());
+    }
+
+    /**
+     * The sums continue across epochs, so {@code other} may belong to a later one.
+     *
+     * @param endMicros the end of this epoch in the history of {@code other}, or {@link Long#MAX_VALUE}
+     */
+    void checkSumsOf(StoredHistory other, long endMicros) {
+        checkSameHistory(other.snapshot == null || !contradictsSums(other.snapshot.resultSums(), endMicros), other);
+    }
+
+    private void checkSameHistory(boolean isSame, StoredHistory other) {
         checkArgument(
-                !hasOtherDecision && (other.snapshot == null || !contradictsSums(other.snapshot.resultSums())),
+                isSame,
                 "%s and %s have different histories; back up each alone, and compare the exports",
                 name,
                 other.name);
@@ -63,8 +97,9 @@ public final class StoredHistory {
         long end = decidedByCoordinator.stream()
                 .mapToLong(IntervalSet::getMaximum)
                 .reduce(getSnapshotWatermark(), Math::max);
+        long maxLagMicros = lacksComparableSums(latest) ? 0 : MAX_LOG_LAG_MICROS;
         checkArgument(
-                isContainedIn(latest) || end >= latest.getSnapshotWatermark(),
+                isContainedIn(latest) || end + maxLagMicros >= latest.getSnapshotWatermark(),
                 "%s ends before the snapshot in %s, so nothing shows that the snapshot has its commands. Leave it out; if"
                         + " the cluster has ever run from old copies, also back it up alone, and compare the exports",
                 name,
@@ -101,6 +136,11 @@ public final class StoredHistory {
         return committedDeps.isEmpty() ? snapshot == null : latest.committedDeps.containsKey(committedDeps.lastKey());
     }
 
+    private long getEndMicros() {
+        Seal seal = getEpochState().closingSeal();
+        return seal == null ? Long.MAX_VALUE : seal.getEndMicros();
+    }
+
     /** A snapshot from a peer can have commands after the last commit in this log. */
     private boolean hasGapBeforeSnapshot() {
         long after = committedDeps.isEmpty() ? 0 : committedDeps.lastKey().timestamp();
@@ -115,7 +155,9 @@ public final class StoredHistory {
         }
         ResultSums sums = latest.snapshot.resultSums();
         return sums.entries().getFirst().checkpoint() > getSnapshotWatermark() + Proposal.STALENESS_BOUND_MICROS
-                || (snapshot != null && snapshot.resultSums().findCommonCheckpoint(sums) == ResultSums.NO_CHECKPOINT);
+                || (snapshot != null
+                        && hasOwnSnapshot
+                        && snapshot.resultSums().findCommonCheckpoint(sums) == ResultSums.NO_CHECKPOINT);
     }
 
     private Set<InstanceId> getCommitIdsAfterSnapshot(StoredHistory latest) {
@@ -124,19 +166,20 @@ public final class StoredHistory {
                 .keySet();
     }
 
-    private boolean contradictsSums(ResultSums sums) {
+    private boolean contradictsSums(ResultSums sums, long endMicros) {
         if (snapshot != null && snapshot.resultSums().findDifference(sums) != ResultSums.NO_CHECKPOINT) {
             return true;
         }
         // Each entry after the first stands for commands, which the other log may have dropped.
-        return hasCommitWithoutEntry(sums)
+        return hasCommitWithoutEntry(sums, endMicros)
                 || sums.entries().stream()
                         .skip(1)
+                        .filter(entry -> entry.checkpoint() <= endMicros)
                         .anyMatch(entry -> hasOnlyNops(
                                 new Interval(entry.checkpoint() - ResultSums.CHECKPOINT_MICROS, entry.checkpoint())));
     }
 
-    private boolean hasCommitWithoutEntry(ResultSums sums) {
+    private boolean hasCommitWithoutEntry(ResultSums sums, long endMicros) {
         long after = sums.entries().getFirst().checkpoint();
         Set<Long> checkpoints =
                 sums.entries().stream().map(ResultSums.Entry::checkpoint).collect(Collectors.toSet());
@@ -144,7 +187,14 @@ public final class StoredHistory {
                 .subMap(new InstanceId(0, after + 1), new InstanceId(0, sums.through() + 1))
                 .keySet()
                 .stream()
+                .filter(id -> id.timestamp() <= endMicros && !isClosingSeal(id, endMicros))
                 .anyMatch(id -> !checkpoints.contains(ResultSums.findCheckpoint(id.timestamp())));
+    }
+
+    /** A seal has no results. A truncated log can have its commit without its proposal. */
+    private boolean isClosingSeal(InstanceId id, long endMicros) {
+        Proposal proposal = proposals.get(id);
+        return Seal.computeEndMicros(id.timestamp()) >= endMicros && (proposal == null || proposal.seal() != null);
     }
 
     private boolean hasOnlyNops(Interval interval) {

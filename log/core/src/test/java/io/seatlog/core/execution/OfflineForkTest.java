@@ -4,17 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.command.Batch;
+import io.seatlog.command.Epoch;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.RetainedSums;
+import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.testing.HistoryStateMachine;
 import io.seatlog.core.testing.Request;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +91,36 @@ class OfflineForkTest {
                 createHistory(createSnapshotWithoutSums(LATEST_WATERMARK, SALE, later), createCommit(SALE)),
                 SALE,
                 later);
+    }
+
+    @Test
+    void sealNeedsNoEntryOnlyIfItEndsTheEpochOfTheSnapshot() {
+        long sealMicros = LATEST_WATERMARK - SECOND / 2;
+        var seal = new Seal(
+                Epoch.createFirst(1, 0, 0).createSuccessor().withStartMicros(Seal.computeEndMicros(sealMicros)),
+                Map.of());
+        Proposal proposal = new Proposal(
+                new InstanceId(0, sealMicros),
+                0,
+                TimestampVector.create(1, _ -> sealMicros),
+                new Batch(new byte[0], 0),
+                seal);
+        Message[] sealCommit = {new Message.Payload(proposal), new Message.Commit(proposal.id(), proposal.initialDeps())
+        };
+        StoredHistory older = createHistory(null, sealCommit, createNops(sealMicros, END));
+        StoredHistory sealed = createHistory(new Snapshot(
+                LATEST_WATERMARK,
+                new TreeMap<>(),
+                createSums(),
+                new TreeMap<>(),
+                RetainedSums.EMPTY,
+                new EpochState(null, seal),
+                new byte[0],
+                captureState()));
+
+        requireMerge(older, sealed);
+        requireRefusal(older, createHistory(createSnapshot(createSums())));
+        requireRefusal(createHistory(null, createCommit(sealMicros + 1), createNops(sealMicros + 1, END)), sealed);
     }
 
     private static void requireMerge(StoredHistory older, StoredHistory latest, long... expectedTimestamps) {
