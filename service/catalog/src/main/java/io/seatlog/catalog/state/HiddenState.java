@@ -1,6 +1,5 @@
 package io.seatlog.catalog.state;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -15,16 +14,19 @@ import java.util.stream.LongStream;
  *
  * @param eventsWithBlocks they have a seat in a channel, be it free, held or sold
  * @param eventsWithMaxCarts their {@code maxCarts} is not the default
- * @param transferredCartIds they have a sold item that does not count against their owner's ticket limit
+ * @param transferredParts they have a sold item that does not count against their owner's ticket limit
  * @param sortedCartIds those of all retained carts; an ID can repeat
  * @param boughtCountsByGroup the seats that count against any owner's limit. An event without a group has its ID, negated.
  */
 public record HiddenState(
         Set<Long> eventsWithBlocks,
         SortedSet<Long> eventsWithMaxCarts,
-        Set<Long> transferredCartIds,
+        Set<CartPart> transferredParts,
         long[] sortedCartIds,
         Map<Long, Long> boughtCountsByGroup) {
+
+    /** The items of a cart in one event. Carts in different events can have the same ID. */
+    public record CartPart(long cartId, long owner, long eventId) {}
 
     /** Reads every record. */
     static HiddenState collectState(CatalogTables tables) {
@@ -43,14 +45,14 @@ public record HiddenState(
                 eventsWithMaxCarts.add(event.getId());
             }
         }
-        Set<Long> transferredCartIds = new HashSet<>();
+        Set<CartPart> transferredParts = new HashSet<>();
         LongStream.Builder cartIds = LongStream.builder();
         var cart = new Cart();
         for (int slot = 1; slot <= tables.carts.store.getLastSlot(); slot++) {
             if (tables.carts.store.loadCart(slot, cart)) {
                 cartIds.add(cart.cartId);
-                if (cart.wasSold() && hasUnchargedItem(tables.events, cart)) {
-                    transferredCartIds.add(cart.cartId);
+                if (cart.wasSold()) {
+                    addUnchargedParts(tables.events, cart, transferredParts);
                 }
             }
         }
@@ -59,7 +61,7 @@ public record HiddenState(
         return new HiddenState(
                 eventsWithBlocks,
                 eventsWithMaxCarts,
-                transferredCartIds,
+                transferredParts,
                 cartIds.build().sorted().toArray(),
                 boughtCountsByGroup);
     }
@@ -71,10 +73,13 @@ public record HiddenState(
                         .anyMatch(section -> Parity.getLong(channel.quotas, section) != 0);
     }
 
-    private static boolean hasUnchargedItem(EventTable events, Cart cart) {
-        return Arrays.stream(cart.items, 0, cart.itemCount).anyMatch(item -> {
+    private static void addUnchargedParts(EventTable events, Cart cart, Set<CartPart> parts) {
+        for (int index = 0; index < cart.itemCount; index++) {
+            long item = cart.items[index];
             Event event = events.getItemEvent(item);
-            return !event.isArchived() && event.getGroupSlot() != 0 && !PackedItem.hasFlag(item, PackedItem.CHARGED);
-        });
+            if (!event.isArchived() && event.getGroupSlot() != 0 && !PackedItem.hasFlag(item, PackedItem.CHARGED)) {
+                parts.add(new CartPart(cart.cartId, cart.owner, event.getId()));
+            }
+        }
     }
 }

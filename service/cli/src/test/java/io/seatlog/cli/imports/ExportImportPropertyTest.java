@@ -13,6 +13,7 @@ import io.seatlog.catalog.CatalogView.CartSummary;
 import io.seatlog.catalog.CatalogView.EventSummary;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
+import io.seatlog.catalog.Section;
 import io.seatlog.catalog.SoldCart;
 import io.seatlog.catalog.state.Catalog;
 import io.seatlog.client.CatalogOutcome;
@@ -59,8 +60,9 @@ class ExportImportPropertyTest {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             try {
                 executeHistory(seed);
-                copyCatalog();
+                String csv = copyCatalog();
                 compareCarts();
+                compareCartRows(csv);
                 compareEvents();
             } catch (AssertionError | RuntimeException failure) {
                 throw new AssertionError("seed " + seed + ": " + omissions, failure);
@@ -78,6 +80,28 @@ class ExportImportPropertyTest {
                         "held carts",
                         "unscanned",
                         "buyers");
+    }
+
+    @Test
+    void boughtCartIsNotTakenForATransferredOneWithTheSameId() throws IOException {
+        source = new Catalog(RandomCommands.CATALOG_SEATS);
+        nowMs = 1_800_000_000_000L;
+        for (long eventId = 1; eventId <= 2; eventId++) {
+            nowMs += 100 * DAY_MS;
+            List<Section> sections = List.of(Section.createSeated(10, 10));
+            source.executeCommand(
+                    new CatalogCommand.CreateEvent(eventId, EventState.OPEN, 0, 0, 4, 100, sections), nowMs, nowMs);
+            var cart = new SoldCart(7, 1, List.of(Item.ofSeats(eventId, 0, 0, 3)));
+            source.executeCommand(new CatalogCommand.ImportCarts(List.of(cart)), nowMs, nowMs);
+        }
+        source.executeCommand(new CatalogCommand.Transfer(7, 1, List.of(2L), 1, 2), nowMs, nowMs);
+
+        assertThat(listCartRows(copyCatalog())).hasSize(2);
+
+        assertThat(findAllowedCount(target, target.findEvent(1, nowMs).orElseThrow(), 1))
+                .isEqualTo(1);
+        assertThat(findAllowedCount(target, target.findEvent(2, nowMs).orElseThrow(), 2))
+                .isEqualTo(4);
     }
 
     private void executeHistory(int seed) {
@@ -123,7 +147,7 @@ class ExportImportPropertyTest {
         }
     }
 
-    private void copyCatalog() throws IOException {
+    private String copyCatalog() throws IOException {
         var csv = new StringWriter();
         new StateExport(StateExport.Content.IMPORT, csv, notice -> omissions = notice).writeCatalog(source, nowMs);
         if (csv.toString().contains(",true\n")) {
@@ -146,6 +170,18 @@ class ExportImportPropertyTest {
         assertThat(importer.events.failed + importer.carts.failed)
                 .as("%s", notices)
                 .isZero();
+        return csv.toString();
+    }
+
+    /** The copy has all that the rows of carts say, including which of them are transferred. */
+    private void compareCartRows(String csv) throws IOException {
+        var secondCsv = new StringWriter();
+        new StateExport(StateExport.Content.IMPORT, secondCsv, _ -> {}).writeCatalog(target, nowMs);
+        assertThat(listCartRows(secondCsv.toString())).containsExactlyInAnyOrderElementsOf(listCartRows(csv));
+    }
+
+    private static List<String> listCartRows(String csv) {
+        return csv.lines().filter(row -> row.split(",", -1)[2].isEmpty()).toList();
     }
 
     private CompletableFuture<CatalogOutcome> submitRequest(CatalogRequest request) {

@@ -71,7 +71,6 @@ final class ImportAdapter {
     }
 
     ImportedCart adaptCart(long owner, CartSummary cart) {
-        boolean isTransferred = hidden.transferredCartIds().contains(cart.cartId());
         List<Item> soldItems = new ArrayList<>();
         for (Item item : cart.items()) {
             // A refund leaves the scanned items sold.
@@ -81,10 +80,15 @@ final class ImportAdapter {
             recordOmission(Omission.REFUNDED, item.event(), cart.state() == CartState.REFUNDED && !isScanned);
             if (isScanned || cart.state() == CartState.SOLD) {
                 soldItems.add(item);
-                Long group = groupsByEvent.get(item.event());
-                if (group != null && !isTransferred) {
-                    lostCountsByGroup.merge(group, (long) -item.count(), Long::sum);
-                }
+            }
+        }
+        boolean isTransferred = soldItems.stream()
+                .map(item -> new HiddenState.CartPart(cart.cartId(), owner, item.event()))
+                .anyMatch(hidden.transferredParts()::contains);
+        for (Item item : soldItems) {
+            Long group = groupsByEvent.get(item.event());
+            if (group != null && !isTransferred) {
+                lostCountsByGroup.merge(group, (long) -item.count(), Long::sum);
             }
         }
         return new ImportedCart(
