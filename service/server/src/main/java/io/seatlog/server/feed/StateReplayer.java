@@ -164,6 +164,10 @@ public final class StateReplayer {
 
     /** The table recognizes a request by the bytes of its command, so they are those that the replica executed. */
     private void addToBatch(CommandApplier deduplicator, Change change) {
+        if (change.getTimestampMicros() <= startMicros) {
+            // The backup reflects it, whatever its rank, but may have expired its request ID.
+            return;
+        }
         if (change.getTimestampMicros() != batchTimestampMicros || change.getMaxLagMillis() != batchMaxLagMillis) {
             applyBatch(deduplicator);
             batchTimestampMicros = change.getTimestampMicros();

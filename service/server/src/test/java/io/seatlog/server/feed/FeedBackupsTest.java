@@ -154,6 +154,37 @@ class FeedBackupsTest {
                 .withMessageContaining("lacks the changes after " + endTime);
     }
 
+    @Test
+    void backupHasAReorderedChangeWhoseRequestIdHasExpiredInIt(@TempDir Path directory) throws Exception {
+        Path source = directory.resolve("source.backup");
+        long windowMicros = FeedFixture.RETRY_WINDOW_MILLIS * 1000;
+        long watermarkMicros = windowMicros + 300_000;
+        long rankMicros = windowMicros + 400_000;
+        try (var replica = new FeedFixture(directory, 0)) {
+            // The fixture's request IDs have the time 0. The refund fails first, and raises the rank of the hold.
+            replica.executeBatch(rankMicros, createCommand(SeatOperation.REFUND, 42, rankMicros / 1000), null);
+            assertThat(replica.executeCommand(windowMicros, SeatOperation.HOLD, 42, 1))
+                    .isTrue();
+            replica.applier.expireResults(watermarkMicros);
+            BackupHeader header = BackupHeader.newBuilder()
+                    .setSeatCount(1_000_000)
+                    .setRetryWindowMs(FeedFixture.RETRY_WINDOW_MILLIS)
+                    .setClusterId(new UUID(1, 2).toString())
+                    .setHorizonMicros(rankMicros)
+                    .build();
+            BackupFile.writeFile(
+                    source,
+                    BackupFile.createChunks(header, new Backup(watermarkMicros, replica.applier.captureSnapshot())));
+            replica.moveToDisk(windowMicros + SECOND);
+        }
+
+        BackupFile advanced = FeedBackups.advanceBackup(
+                        source, directory.resolve("feed"), null, directory.resolve("advanced.backup"))
+                .file();
+
+        assertThat(exportSeats(advanced)).containsExactly("1,HELD,42");
+    }
+
     private static List<String> exportSeats(BackupFile backup) throws IOException {
         var csv = new StringWriter();
         new StateExport(StateExport.Content.SEATS, csv, _ -> {}).writeBackupCsv(backup.path());
@@ -165,8 +196,12 @@ class FeedBackupsTest {
     }
 
     private static Batch createRead(long requestMillis) {
+        return createCommand(SeatOperation.READ, 0, requestMillis);
+    }
+
+    private static Batch createCommand(SeatOperation operation, long owner, long requestMillis) {
         var payload = new ByteWriter(16);
-        SeatCommands.writePayload(payload, SeatOperation.READ, 0, 0);
+        SeatCommands.writePayload(payload, operation, owner, 0);
         return new BatchBuilder()
                 .addCommand(requestMillis << 16 | 0x7000, 1, new long[] {1}, 1, payload)
                 .build();
