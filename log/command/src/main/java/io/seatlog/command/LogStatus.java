@@ -31,11 +31,16 @@ public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric
         return hasDiverged() || metrics.getOrDefault(Metric.DIFFERING_PEERS, 0L) != 0;
     }
 
-    /** Returns the way in which a notice refers to a set of replicas. */
+    /** Returns the way in which a notice refers to one replica, by its index or its member ID. */
+    public static String describeReplica(int replica) {
+        return "replica #" + replica;
+    }
+
+    /** Like {@link #describeReplica} for a set of indexes. Member IDs are unbounded, so they fit no mask. */
     public static String describeReplicas(int replicaMask) {
         return IntStream.range(0, Integer.SIZE)
                 .filter(index -> (replicaMask >> index & 1) != 0)
-                .mapToObj(index -> "replica #" + index)
+                .mapToObj(LogStatus::describeReplica)
                 .collect(Collectors.joining(", "));
     }
 
@@ -49,7 +54,7 @@ public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric
                 suspectedReplicas.stream().map(epoch::getMemberId).toList(),
                 metrics,
                 formatNotices(epoch.listReplicas().stream()
-                        .map(member -> "replica #" + member.id())
+                        .map(member -> describeReplica(member.id()))
                         .toList()));
     }
 

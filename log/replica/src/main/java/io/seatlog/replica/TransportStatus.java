@@ -20,18 +20,17 @@ final class TransportStatus {
         metrics.put(Metric.PEER_DATAGRAM_BYTES_TOTAL, transport.getSentDatagramBytes());
         metrics.put(Metric.RELAYED_PEERS, (long) relayedRoutes.size());
         List<String> notices = new ArrayList<>(status.notices());
-        for (Route route : relayedRoutes) {
-            notices.add("The link to %s is down, so messages go through %s. See docs/operations.md#cut-link."
-                    .formatted(
-                            describeReplica(route.getDestination()),
-                            route.listForwarders().stream()
-                                    .map(TransportStatus::describeReplica)
-                                    .collect(Collectors.joining(", "))));
-        }
+        relayedRoutes.forEach(route -> notices.add(describeRoute(route)));
         return new LogStatus(status.state(), status.suspectedReplicas(), metrics, notices);
     }
 
-    private static String describeReplica(int index) {
-        return LogStatus.describeReplicas(1 << index);
+    /** @param route has member IDs */
+    static String describeRoute(Route route) {
+        return "The link to %s is down, so messages go through %s. See docs/operations.md#cut-link."
+                .formatted(
+                        LogStatus.describeReplica(route.getDestination()),
+                        route.listForwarders().stream()
+                                .map(LogStatus::describeReplica)
+                                .collect(Collectors.joining(", ")));
     }
 }
