@@ -97,10 +97,15 @@ class Replica:
     def _dispatch_requests(self) -> None:
         """Follows each addition of a request, an idle connection or a permit, so that none of them is overlooked."""
         while self._queued_requests and (connection := self._take_idle_connection()):
-            if request := self._take_request():
-                _start_thread(functools.partial(self._serve_requests, connection, request))
-            else:
+            request = self._take_request()
+            if request is None:
                 self._release_connection(connection)
+                continue
+            try:
+                _start_thread(functools.partial(self._serve_requests, connection, request))
+            except RuntimeError as error:
+                self._release_connection(connection)
+                request.on_result(TransportFailure(error, "unsent"))
         if _MAX_OPENING_CONNECTIONS - len(self._opening_permits) < len(self._queued_requests):
             self._start_opening()
 

@@ -199,6 +199,9 @@ class FailoverTest(unittest.TestCase):
             hold_seat(client)
         self.assertEqual([port == ports[0] for port in ports], [True, False, True, False])
 
+        with mock.patch("seatlog._replica._start_thread", side_effect=RuntimeError("can't start new thread")):
+            self.assertIsInstance(hold_seat(client), Refused)
+
     def test_learns_the_members_although_the_first_endpoint_is_dead(self) -> None:
         dead, refusing, executing = (self.start_replica(script, []) for script in (None, REFUSE, EXECUTE))
         dead.server_close()
