@@ -44,7 +44,9 @@ each use halves it, so a cluster whose capacity has fallen overshoots only a few
 The first version remembered the latest average. A step from idle to 20 times the capacity shows no delay at first, so it restored a rate that had never been carried, and an answer took 5,189 ms.
 A rate now counts only if two samples, a second apart, both reach it.
 
-`ShortStallTest` covers both changes.
+That rate used to be forgotten after 10 s. After a stall of 12 s, the next three seconds then executed 12, 40 and 90%. It is now kept until it is used: 54, 100 and 100%.
+
+`ShortStallTest` covers these changes.
 
 ## On processes
 

@@ -27,6 +27,7 @@ Refused share in the simulator, with one replica killed for 10 s of 20:
 | All at 59% load, with stalls of up to 1 s; three seeds | 17.5%, 9.8%, 0.6% | 8.7%, none, none | Not run |
 
 **Wrong guess.** I expected the middle column to suffice. The killed replica came back with a backlog, was the third laggard of five, and so throttled more than while it was down.
+Three that restarted together also took each other for needed, so a returning replica now reports only the part that fills its store.
 
 **Cost.** While a replica is down, up to f others can fall behind by three quarters of their stores, and refuse their own clients meanwhile. If the cluster then loses more than f in all, those retries wait for that backlog.
 Executors that stay slower than the load still cause refusals once their stores are that full: every quorum needs one of them.

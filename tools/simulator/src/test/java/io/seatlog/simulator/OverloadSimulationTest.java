@@ -16,7 +16,16 @@ class OverloadSimulationTest {
     private static final int RATE = 4_000;
 
     @ParameterizedTest
-    @CsvSource({"EXECUTOR, KILL, 1", "DISK, PAUSE, 1", "LINK, PAUSE, 1", "LINK, PAUSE, 2"})
+    @CsvSource({
+        "EXECUTOR, KILL, 1",
+        "DISK, PAUSE, 1",
+        "LINK, PAUSE, 1",
+        "LINK, PAUSE, 2",
+        "LINK, PAUSE, 3",
+        "LINK, PAUSE, 4",
+        "LINK, PAUSE, 5",
+        "LINK, PAUSE, 6"
+    })
     void answersWithinFiveSecondsAtFourTimesTheCapacity(Resource resource, FaultSchedule faults, long seed) {
         LatencyReport report = runSeed(seed, RATE, faults, new Bottleneck(resource, RATE / 4));
 

@@ -61,6 +61,25 @@ class ShortStallTest {
         });
     }
 
+    @Test
+    void earlierRateIsAdmittedSoonAfterALongStall() {
+        LoadedCluster.runScript(script -> {
+            script.stopRetries();
+            setExecutorCapacity(script, 2_000);
+            script.runLoad(ALL, 1_000, 10, 5 * SECOND);
+            setExecutorsStalled(script, true);
+            script.runLoad(ALL, 1_000, 10, 12 * SECOND);
+            setExecutorsStalled(script, false);
+            long startMicros = script.scheduler.getTime();
+
+            script.runLoad(ALL, 1_000, 10, 4 * SECOND);
+            script.scheduler.advanceTime(3 * SECOND);
+
+            assertThat(script.computeExecutedRatio(startMicros + SECOND, FOREVER, 2 * SECOND))
+                    .isGreaterThan(0.98);
+        });
+    }
+
     private static void assertEarlierRateAfter(Consumer<LoadedCluster> startFault) {
         LoadedCluster.runScript(script -> {
             script.stopRetries();

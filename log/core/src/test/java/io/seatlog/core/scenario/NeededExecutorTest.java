@@ -45,6 +45,20 @@ class NeededExecutorTest extends Scenario {
     }
 
     @Test
+    void quorumThatRestartsWithBacklogsCausesNoRefusalAtTheOthers() {
+        startCluster();
+        crashReplicas(R2, R3, R4);
+        runFor(SECOND);
+        for (int replica = R2; replica <= R4; replica++) {
+            getReplica(replica).startProcess();
+            reportBacklog(replica);
+        }
+        runFor(6 * SECOND);
+
+        assertThat(submitBurst()).isEqualTo(Outcome.EXECUTED);
+    }
+
+    @Test
     void refusesBeforeTheStoreOfANeededVoterIsFull() {
         long maxStoreBytes = 400_000;
         startCluster(new Settings().setMaxStoreBytes(maxStoreBytes).setAdmissionHeadroom(1_000));

@@ -296,7 +296,7 @@ public final class AdmissionController {
             sustainedRate.recordRate(averageRate, now);
         } else if (!load.hasSaturatedLinks()) {
             newCommands.setAverageRate(
-                    sustainedRate.restoreRate(averageRate, (double) getRateLimit(), load.getQueueingMicros(), now));
+                    sustainedRate.restoreRate(averageRate, (double) getRateLimit(), load.getQueueingMicros()));
         }
     }
 

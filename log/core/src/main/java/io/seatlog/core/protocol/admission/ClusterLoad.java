@@ -35,7 +35,7 @@ public final class ClusterLoad {
     private final ClusterClock clock;
     private final List<StageDelay> delays = new ArrayList<>();
 
-    /** Per peer, until when it counts as down for {@link #findNeededExecutor}, because it has not served since its silence. */
+    /** Per replica, until when it counts as down for {@link #findNeededExecutor}, because it has not served since its silence. */
     private final long[] returningUntil;
 
     private StageDelay measuredDelay = StageDelay.NONE;
@@ -75,7 +75,9 @@ public final class ClusterLoad {
 
     /** An executor counts only as far as a needed one is late too, or as its backlog threatens this replica's votes. */
     private void weighOwnDelay() {
-        ownDelay = measuredDelay.countExecutorDelay(Math.max(neededExecutorMicros, computeExcessMicros()));
+        // Replicas that return together would take each other's executors for needed ones.
+        long neededMicros = clock.getMonotonicMicros() < returningUntil[config.self()] ? 0 : neededExecutorMicros;
+        ownDelay = measuredDelay.countExecutorDelay(Math.max(neededMicros, computeExcessMicros()));
     }
 
     /** Returns the part of a backlog that fills the last quarter of the instance store. A full store ends the votes. */
@@ -237,10 +239,7 @@ public final class ClusterLoad {
                 continue;
             }
             StageDelay delay = estimatePeerDelay(peer, heartbeat);
-            boolean isReturning = now < returningUntil[peer.index];
-            if (!peer.isHeard(now) || (isReturning && delay.queueingMicros() > Timeouts.MAX_QUEUE_DELAY)) {
-                returningUntil[peer.index] = now + Timeouts.REQUEST_DEADLINE;
-            } else if (!isReturning) {
+            if (!updateReturning(peer.index, !peer.isHeard(now), delay)) {
                 upDelays.add(delay);
             }
             if (peer.isHeard(now)) {
@@ -248,7 +247,17 @@ public final class ClusterLoad {
                 delays.add(delay);
             }
         }
+        updateReturning(config.self(), delays.size() < quorumSize, ownDelay);
         return Comparators.min(findNeededExecutor(delays), findNeededExecutor(upDelays), BY_TOTAL);
+    }
+
+    /** Returns whether {@code replica} counts as down. */
+    private boolean updateReturning(int replica, boolean isSilent, StageDelay delay) {
+        long now = clock.getMonotonicMicros();
+        if (isSilent || (now < returningUntil[replica] && delay.queueingMicros() > Timeouts.MAX_QUEUE_DELAY)) {
+            returningUntil[replica] = now + Timeouts.REQUEST_DEADLINE;
+        }
+        return now < returningUntil[replica];
     }
 
     /** Omits the f slowest. One current executor then remains after any failures that the cluster can still tolerate. */

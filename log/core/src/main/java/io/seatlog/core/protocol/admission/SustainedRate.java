@@ -10,9 +10,6 @@ final class SustainedRate {
     /** With the gain of short queues, this share admits a little more than the sustained rate. */
     private static final double RESTORED_SHARE = 0.75;
 
-    /** Longer than a stall that the 5 s promise covers. */
-    private static final long MEMORY_MICROS = 10_000_000;
-
     private static final long SAMPLE_INTERVAL_MICROS = 1_000_000;
 
     private double rate;
@@ -39,11 +36,9 @@ final class SustainedRate {
      *
      * @param rateLimit what {@code averageRate} and the headroom admit now
      */
-    double restoreRate(double averageRate, double rateLimit, long delayMicros, long now) {
+    double restoreRate(double averageRate, double rateLimit, long delayMicros) {
         double restoredRate = rate * RESTORED_SHARE;
-        if (rateLimit >= restoredRate
-                || delayMicros > Timeouts.TARGET_QUEUE_DELAY / 2
-                || now - sampledAt > MEMORY_MICROS) {
+        if (rateLimit >= restoredRate || delayMicros > Timeouts.TARGET_QUEUE_DELAY / 2) {
             return averageRate;
         }
         rate /= 2;
