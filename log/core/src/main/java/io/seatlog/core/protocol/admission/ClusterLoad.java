@@ -60,7 +60,8 @@ public final class ClusterLoad {
     public ClusterLoad(CoreConfig config, InstanceStore store, FailureDetector detector, ClusterClock clock) {
         quorumSize = config.thresholds().getQuorumSize();
         this.config = config;
-        returningUntil = new long[config.getReplicaCount()];
+        // A learner's own index follows those of the voters.
+        returningUntil = new long[Math.max(config.getReplicaCount(), config.self() + 1)];
         this.store = store;
         this.detector = detector;
         this.clock = clock;
