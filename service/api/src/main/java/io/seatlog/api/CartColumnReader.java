@@ -202,15 +202,17 @@ public final class CartColumnReader {
                         .addAllEvents(fields.getEventsList())
                         .setVersion(fields.getVersion())
                         .setNewOwner(effect.newOwner()));
-            case EXCHANGE ->
-                request.setExchange(CatalogRequest.Exchange.newBuilder()
+            case EXCHANGE -> {
+                var exchange = CatalogRequest.Exchange.newBuilder()
                         .setCartId(fields.getCartId())
                         .setOwner(fields.getOwner())
                         .addAllEvents(fields.getEventsList())
                         .setVersion(fields.getVersion())
                         .setChannel(readChannel())
-                        .setKeepsSeatCount(keepsSeatCounts.hasRemaining() && keepsSeatCounts.get() != 0)
-                        .addAllItems(requestedItems));
+                        .addAllItems(requestedItems);
+                boolean keepsSeatCount = keepsSeatCounts.hasRemaining() && keepsSeatCounts.get() != 0;
+                yield request.setExchange(keepsSeatCount ? exchange.setKeepsSeatCount(true) : exchange);
+            }
             case SCAN ->
                 request.setScan(CatalogRequest.Scan.newBuilder()
                         .setCartId(fields.getCartId())
