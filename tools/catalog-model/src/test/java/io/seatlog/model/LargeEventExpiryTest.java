@@ -36,7 +36,8 @@ class LargeEventExpiryTest {
             Section.createSeated(36_000, 1_000),
             Section.createGeneral(20_000),
             Section.createSeated(9_000, 700),
-            Section.createSeated(1_500, 300));
+            Section.createSeated(1_500, 300),
+            Section.createGeneral(66_000));
 
     private final CatalogModel model = new CatalogModel(CATALOG_SEATS);
     private final Catalog catalog = new Catalog(CATALOG_SEATS);
@@ -59,7 +60,7 @@ class LargeEventExpiryTest {
         executeCommand(new CreateEvent(1, SECTIONS));
 
         for (int index = 1; index <= 12_000; index++) {
-            nowMs += random.nextInt(800) == 0 ? 2_000 : random.nextInt(3);
+            nowMs += random.nextInt(1_500) == 0 ? 2_000 : random.nextInt(2);
             executeCommand(drawCommand());
             if (random.nextInt(300) == 0) {
                 catalog.onWatermarkAdvanced((nowMs - 1) * 1000);
@@ -104,9 +105,9 @@ class LargeEventExpiryTest {
 
     /** Named seats are near the start of a partition. */
     private Item drawItem(boolean needsSeats) {
-        int section = random.nextInt(7) % SECTIONS.size();
+        int section = new int[] {0, 0, 0, 1, 1, 2, 3, 4, 4, 4, 4, 4}[random.nextInt(12)];
         int count = random.nextInt(3) == 0 ? random.nextInt(1, 5) : random.nextInt(100, 257);
-        if (section == 1 || !(needsSeats || random.nextInt(4) == 0)) {
+        if (section == 1 || section == 4 || !(needsSeats || random.nextInt(4) == 0)) {
             return Item.ofCount(1, section, count);
         }
         int centerSeat = section == 0 ? PARTITION_SEATS * random.nextInt(1, 3) : 500;

@@ -24,6 +24,9 @@ final class Event {
     private int stateOrdinal;
     private int maxCarts;
 
+    /** 1 if {@link HoldPartitions#hasSpreadSection}, and otherwise 0. */
+    private int spreadFlag;
+
     /** The held, sold and refunded carts with an item in this event. */
     private int cartCount;
 
@@ -67,6 +70,7 @@ final class Event {
                         + groupSlot
                         + stateOrdinal
                         + maxCarts
+                        + spreadFlag
                         + cartCount
                         + heldCartCount
                         + timeMs
@@ -149,8 +153,15 @@ final class Event {
         return laterHolds.length + 1;
     }
 
+    boolean hasSpreadSection() {
+        return spreadFlag == 1;
+    }
+
     /** Requires that the event has no holds. */
-    void setPartitionCount(int count) {
+    void setPartitions(int count, boolean hasSpreadSection) {
+        checkSum -= spreadFlag;
+        spreadFlag = hasSpreadSection ? 1 : 0;
+        checkSum += spreadFlag;
         laterHolds = count == 1 ? NO_TABLES : new long[count - 1][];
         Arrays.fill(laterHolds, HoldTable.EMPTY);
     }

@@ -182,7 +182,12 @@ final class EventTable implements RecordTable {
             event.seats.releaseBytes();
         }
         event.seats = sections == null ? null : new EventSeats(new EventLayout(sections), allocatedBytes);
-        event.setPartitionCount(event.seats == null ? 1 : HoldPartitions.countPartitions(event.seats.layout));
+        if (event.seats == null) {
+            event.setPartitions(1, false);
+        } else {
+            EventLayout layout = event.seats.layout;
+            event.setPartitions(HoldPartitions.countPartitions(layout), HoldPartitions.hasSpreadSection(layout));
+        }
     }
 
     void setHolds(Event event, int partition, long[] holds) {

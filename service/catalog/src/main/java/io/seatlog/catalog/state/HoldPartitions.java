@@ -2,6 +2,7 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogLimits;
+import java.util.stream.IntStream;
 
 /**
  * Divides an event's holds among {@link HoldTable}s by their offsets, so that a command can free the expired ones among the seats that it needs,
@@ -14,7 +15,18 @@ final class HoldPartitions {
     /** A reference, and the smallest table, which outlasts its entries. */
     static final int BYTES_PER_PARTITION = 104;
 
+    /** All general admission of a section has its first offset. In a larger section, the hash spreads it, at the cost of finding the section. */
+    private static final int MAX_UNSPREAD_CAPACITY = 4 * SEATS_PER_PARTITION;
+
     private HoldPartitions() {}
+
+    static boolean hasSpreadSection(EventLayout layout) {
+        return IntStream.range(0, layout.getSectionCount()).anyMatch(section -> isSpread(layout, section));
+    }
+
+    private static boolean isSpread(EventLayout layout, int section) {
+        return layout.isGeneral(section) && layout.getCapacity(section) > MAX_UNSPREAD_CAPACITY;
+    }
 
     static int countPartitions(EventLayout layout) {
         return getEndPartition(layout.getCapacity());
@@ -25,18 +37,18 @@ final class HoldPartitions {
         return findPartition(event, PackedItem.getOffset(HoldTable.getRun(key, 0)), HoldTable.getHash(key));
     }
 
-    static int findPartition(Event event, int offset, int hash) {
-        if (event.getPartitionCount() == 1) {
-            return 0;
-        }
-        EventLayout layout = event.getSeats().layout;
-        int section = layout.findSection(offset);
-        // All general admission of a section has its first offset.
-        return layout.isGeneral(section)
-                ? (layout.getStart(section)
-                                + (int) (((long) hash * layout.getCapacity(section)) >>> CatalogKeys.ID_HASH_BITS))
-                        / SEATS_PER_PARTITION
-                : offset / SEATS_PER_PARTITION;
+    /** A prefetch may pass an {@code offset} beyond the event. */
+    private static int findPartition(Event event, int offset, int hash) {
+        int position = event.hasSpreadSection() ? spreadOffset(event.getSeats().layout, offset, hash) : offset;
+        return Math.min(Integer.divideUnsigned(position, SEATS_PER_PARTITION), event.getPartitionCount() - 1);
+    }
+
+    private static int spreadOffset(EventLayout layout, int offset, int hash) {
+        int section = layout.findSection(Math.clamp(offset, 0, layout.getCapacity() - 1));
+        return isSpread(layout, section)
+                ? layout.getStart(section)
+                        + (int) (((long) hash * layout.getCapacity(section)) >>> CatalogKeys.ID_HASH_BITS)
+                : offset;
     }
 
     /** Returns the first partition with a run that can reach {@code offset}, which is in {@code section}. */
@@ -66,12 +78,8 @@ final class HoldPartitions {
         return deadlineMs;
     }
 
-    /** For a prefetch, which may pass an {@code offset} beyond the event. */
+    /** For a prefetch. */
     static long loadEntry(Event event, int offset, int cartHash) {
-        int partition = event.getPartitionCount() == 1
-                ? 0
-                : findPartition(
-                        event, Math.clamp(offset, 0, event.getSeats().layout.getCapacity() - 1), cartHash);
-        return HoldTable.loadEntry(event.getHolds(partition), cartHash);
+        return HoldTable.loadEntry(event.getHolds(findPartition(event, offset, cartHash)), cartHash);
     }
 }

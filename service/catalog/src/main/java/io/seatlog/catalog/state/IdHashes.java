@@ -13,8 +13,8 @@ public final class IdHashes {
     private static volatile long requestedSeed;
 
     /** Initialized by the first hash. */
-    private static final class FixedSeed {
-        static final long VALUE = requestedSeed;
+    private static final class SeededFactor {
+        static final long VALUE = (requestedSeed ^ 0xBF58476D1CE4E5B9L) | 1;
     }
 
     private IdHashes() {}
@@ -26,12 +26,13 @@ public final class IdHashes {
 
     /** For a cart or an owner. It has the width of {@link CatalogKeys#hashId}. */
     static int hashId(long id) {
-        return (CatalogKeys.hashId(id) & PUBLIC_MASK) | (hashWithSeed(id) & ~PUBLIC_MASK);
+        // The high bits of a product with a random factor are a universal hash.
+        int seededBits = (int) ((id * SeededFactor.VALUE) >>> (Long.SIZE - CatalogKeys.ID_HASH_BITS));
+        return (CatalogKeys.hashId(id) & PUBLIC_MASK) | (seededBits & ~PUBLIC_MASK);
     }
 
     /** All its bits depend on the seed. */
     static int hashWithSeed(long id) {
-        long hash = (id ^ FixedSeed.VALUE) * 0xBF58476D1CE4E5B9L;
-        return (int) (((hash ^ (hash >>> 29)) * 0x94D049BB133111EBL) >>> (Long.SIZE - CatalogKeys.ID_HASH_BITS));
+        return CatalogKeys.hashId(id * SeededFactor.VALUE);
     }
 }
