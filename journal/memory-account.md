@@ -62,6 +62,22 @@ Over half of their charge is for an owner's index of holds, which most never get
 
 A cluster of 0.5.0 that had refused everything after 1,216 of those purchases sold all the others once it was restarted with this code and the same heap.
 
+## On five processes
+
+With heaps of 6,500 MiB, since five default heaps of that machine cannot be filled, `catalog_seats` of 160,000,000, and 140,000,000 seats in events. Carts had a seat in each of four events with ticket limits.
+One run, on ten shared cores. Another client held 20 seats per second in its own event, and was refused while the catalog was full.
+
+| Step | Result | That client's slowest answer, ms |
+|---|---|---|
+| Reads of 256 items for 70 s, with a kill | 574,000 succeeded, and the rest were [refused](reads-fill-the-table.md) | 164 |
+| Holds until the catalog is full | 2,421,852 carts; 4,057 MiB. A new event was refused | 352 |
+| A restart of one replica | Served after 9 s | 513, all refused |
+| All purchases, with a kill | All succeeded, in 13 s; the catalog fell to 1,112 MiB | 509 |
+| Full again, then archiving with a kill | The new event fitted after 0.1 s | 593 |
+
+One replica also ran with `catalog_seats` of 600,000,000 and 4,000,000,000, all of them in events: 240,000 sales, a kill, a stop, a backup and its verification. The next event got `CATALOG_FULL`.
+The larger catalog took 6 GiB, of which 4 are the owners' index.
+
 ## What remains
 
 - **New carts can be refused within `catalog_seats`.** Released carts follow the command rate, so no reserve per seat suffices; [the worst case](catalog-memory.md#the-state) is 300 bytes per seat.
