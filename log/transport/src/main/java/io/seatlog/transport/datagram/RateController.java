@@ -31,6 +31,14 @@ final class RateController {
     /** A queue that outlasts this much backing off is other traffic's, and yielding to it would starve the stream. */
     private static final long FOREIGN_QUEUE_NANOS = 1_500_000_000;
 
+    /** Backing off has worked once the delay has fallen by this much. */
+    private static final long MIN_DRAINED_NANOS = 40_000_000;
+
+    /** For this long afterwards, a queue that stays is taken for that of the other peers' streams, which back off too. */
+    private static final long OWN_QUEUE_NANOS = 8_000_000_000L;
+
+    private static final long NO_OVERFLOW = Long.MAX_VALUE;
+
     /** Keeps a few random losses in a small sample from counting as heavy loss. */
     private static final int TOLERATED_LOST_BYTES = 8 * Datagram.MAX_BYTES;
 
@@ -84,9 +92,16 @@ final class RateController {
     private long nextBaseDelayNanos = Long.MAX_VALUE;
     private long basePeriodStartNanos;
 
+    /** The delay at which the stream backed off for an overflow, until it has fallen. */
+    private long overflowDelayNanos = NO_OVERFLOW;
+
+    private long overflowSendNanos;
+    private long ownQueueEndNanos;
+
     RateController(RatePolicy policy, long nowNanos) {
         this.policy = policy;
         basePeriodStartNanos = nowNanos;
+        ownQueueEndNanos = nowNanos;
         restartProbing(nowNanos);
     }
 
@@ -100,6 +115,7 @@ final class RateController {
         isBackingOff = false;
         queuedNanos = 0;
         congestedNanos = 0;
+        overflowDelayNanos = NO_OVERFLOW;
         startSample(null, Long.MAX_VALUE);
         changeNanos = nowNanos;
     }
@@ -201,19 +217,51 @@ final class RateController {
         long sampleNanos = Math.min(last.sendNanos() - first.sendNanos(), 2 * SAMPLE_NANOS);
         queuedNanos = hasQueue ? queuedNanos + sampleNanos : 0;
         boolean isOwnQueue = hasQueue && queuedNanos < policy.graceNanos() + FOREIGN_QUEUE_NANOS;
-        boolean isOverflowing = isQueued
+        boolean isOverflowing = secondHalfDelayNanos - baseDelayNanos > RatePolicy.URGENT.maxQueueNanos()
                 && deliveryRate < MAX_SLOW_BYTES_PER_SECOND
                 && lostBytes > policy.maxLossRatio() * sentBytes
                 && lossRatio > policy.maxLossRatio();
+        if (detectForeignDelay(last.sendNanos())) {
+            acceptForeignDelay();
+            return true;
+        }
         if (hasHeavyLoss || isOverflowing || isGrowing || (isOwnQueue && !isDraining)) {
             congestedNanos = Math.min(congestedNanos + sampleNanos, 2 * policy.graceNanos());
-            return congestedNanos >= policy.graceNanos() && decreaseRate(deliveryRate, isOverflowing);
+            if (congestedNanos < policy.graceNanos()) {
+                return false;
+            }
+            if (isOverflowing && overflowDelayNanos == NO_OVERFLOW) {
+                overflowDelayNanos = secondHalfDelayNanos;
+                overflowSendNanos = last.sendNanos();
+            }
+            return decreaseRate(deliveryRate, isOverflowing);
         }
         congestedNanos = Math.max(0, congestedNanos - sampleNanos / 8);
         if (!hasQueue) {
             provenBytesPerSecond = Math.max(provenBytesPerSecond, Math.min(sendRate, deliveryRate));
         }
         return !isDraining && increaseRate(sendRate, deliveryRate);
+    }
+
+    /** A longer route with loss looks like an overflow, except that backing off does not shorten its delay. */
+    private boolean detectForeignDelay(long sendNanos) {
+        if (overflowDelayNanos != NO_OVERFLOW && overflowDelayNanos - secondHalfDelayNanos > MIN_DRAINED_NANOS) {
+            overflowDelayNanos = NO_OVERFLOW;
+            ownQueueEndNanos = sendNanos + OWN_QUEUE_NANOS;
+        }
+        return overflowDelayNanos != NO_OVERFLOW
+                && sendNanos - overflowSendNanos > FOREIGN_QUEUE_NANOS
+                && sendNanos - ownQueueEndNanos > 0;
+    }
+
+    /** Any lower delay corrects the base again. */
+    private void acceptForeignDelay() {
+        baseDelayNanos = secondHalfDelayNanos;
+        nextBaseDelayNanos = secondHalfDelayNanos;
+        overflowDelayNanos = NO_OVERFLOW;
+        bytesPerSecond = Math.max(bytesPerSecond, MAX_SLOW_BYTES_PER_SECOND);
+        congestedNanos = 0;
+        isProbing = true;
     }
 
     /** Without an overflow at most to a third, so that one outage or a paused receiver does not reset the limit. */

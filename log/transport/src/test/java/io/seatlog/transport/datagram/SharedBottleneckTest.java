@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -63,6 +64,23 @@ class SharedBottleneckTest {
 
         assertThat(writeMessages(CONTROL_MESSAGE_BYTES, 24, 12_000)).isLessThan(0.2);
         path.runMillis(500);
+        assertThat(streams).allMatch(stream -> stream.deliveredBytes == stream.writtenBytes);
+    }
+
+    /** The longer delay looks like a queue, and the loss like its overflow. */
+    @ParameterizedTest
+    @CsvSource({"150, 0.2, 0", "1000, 0.2, 30", "1000, 0.35, 0", "150, 0.5, 30"})
+    void streamKeepsItsRateOnLongerRouteWithLoss(int messageBytes, double lossRatio, int jitterMillis)
+            throws ProtocolException {
+        path.delayNanos = 30 * SimulatedPath.MILLISECOND;
+        path.jitterNanos = jitterMillis * SimulatedPath.MILLISECOND;
+        writeMessages(messageBytes, 8, 3_000);
+        path.delayNanos = 150 * SimulatedPath.MILLISECOND;
+        path.lossRatio = lossRatio;
+        writeMessages(messageBytes, 8, 15_000);
+
+        path.runMillis(2_000);
+
         assertThat(streams).allMatch(stream -> stream.deliveredBytes == stream.writtenBytes);
     }
 
