@@ -20,6 +20,6 @@ The largest backlog of one stream in the 22 s after such a change, in seconds of
 | 100 KB/s, 20% | 1.3 to 1.7 | 7 to 12 | 0.7 to 0.8 |
 | 100 KB/s, 35% | 3.5 to 6.4 | 16 to 18 | 1.0 to 1.7 |
 
-**Cost.** A stream still backs off once after such a change, which the first two rows show.
+**Cost.** A stream still backs off once after such a change, which the first two rows show. The tester's script had 37 refusals in the first 5 s, and then executed its whole load.
 
 **Test.** `SharedBottleneckTest.streamKeepsItsRateOnLongerRouteWithLoss`.

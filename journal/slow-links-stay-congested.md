@@ -49,8 +49,9 @@ Nothing is abandoned, so large messages still cross. The bursts of any stream wi
 | Before | Not within 42 s | 18,735 | 10.5 s |
 | A version that applied the rules at any rate, and regained by doubling | 3 s | 0 | 6.3 s |
 | The fix | 7 s | 3 | 9.5 s |
+| Also with [the rule for longer routes](lossy-reroute-throttles-links.md) | 5 s | 0 | 7.8 s |
 
-Each row is one run. The last executed 19,900 commands and the second 11,600, so they do not compare the two versions.
+Each row is one run. The last three executed 11,600 to 19,900 commands, so they do not compare those versions.
 
 **Cost.** On such a path, a lost datagram waits for its retransmission.
 

@@ -8,6 +8,7 @@ import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.Epoch;
+import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeEncoder;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +48,7 @@ class EpochReplayTest {
     private static final class EpochRecorder implements StateMachine {
         private long epochNumber = Epoch.FIRST_NUMBER;
         private String numbers = "";
+        private int executionCount;
 
         @Override
         public void startEpoch(Epoch epoch) {
@@ -55,6 +58,7 @@ class EpochReplayTest {
         @Override
         public void execute(Command command, long timestampMicros, ByteWriter result) {
             numbers += epochNumber;
+            executionCount++;
         }
 
         @Override
@@ -222,6 +226,32 @@ class EpochReplayTest {
         advanceSnapshot("forked");
 
         assertThatThrownBy(() -> replayLogs("original", "forked")).hasMessageContaining("compare the exports");
+    }
+
+    @Test
+    @Tag("slow")
+    void logOfTwoEpochsIsKeptWhileTheListenerHasNotWrittenIt() {
+        writeLog("replica", EpochReplayTest::startSecondEpoch);
+        var failingListener = new ExecutionListener() {
+            @Override
+            public boolean requestDurability(long watermarkMicros) {
+                return watermarkMicros == 0;
+            }
+        };
+        var recorder = new EpochRecorder();
+        CoreConfig config = createOptions("replica").createCoreConfig();
+
+        try (var disk = new FileDisk(directory.resolve("replica"))) {
+            assertThatThrownBy(() -> ReplicaStorage.open(
+                            disk, new MemoryMarker(), config, SEGMENT_BYTES, 1, new EpochRecorder(), failingListener))
+                    .hasMessageContaining("the execution listener has not stored its commands within 10 s");
+            ReplicaStorage.open(disk, new MemoryMarker(), config, SEGMENT_BYTES, 1, recorder)
+                    .log()
+                    .close();
+        }
+
+        assertThat(recorder.numbers).isEqualTo("1");
+        assertThat(recorder.executionCount).isOne();
     }
 
     private static LogWriter startSecondEpoch(LogWriter log) {

@@ -98,19 +98,12 @@ class HeapLimitTest {
     }
 
     @Test
-    void longLogIsKeptWhileTheListenerHasNotWrittenIt() {
+    void longLogIsKeptForTheListenerOfALaterStart() {
         stored.startProcess();
         logCommands(500);
-        var failingListener = new ExecutionListener() {
-            @Override
-            public boolean requestDurability(long watermarkMicros) {
-                return watermarkMicros == 0;
-            }
-        };
         var counter = new CommandCounter();
 
-        ReplicaStorage.open(
-                        stored.disk, stored.marker, config, StoredReplica.SEGMENT_BYTES, 1, counter, failingListener)
+        ReplicaStorage.open(stored.disk, stored.marker, config, StoredReplica.SEGMENT_BYTES, 1, counter)
                 .log()
                 .close();
 

@@ -804,6 +804,40 @@ class EpochChangeTest {
         waitUntil(simulation::areAllMembersServing);
     }
 
+    @Test
+    void restoringMemberCompletesAQuorum() {
+        assertThat(submitBesideRestoringMember(/* changesEpoch= */ false)).isEqualTo(Outcome.EXECUTED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/start-waits-for-long-log.md", withExceptions = AssertionError.class)
+    void restoringMemberCompletesAQuorumAfterAChange() {
+        assertThat(submitBesideRestoringMember(/* changesEpoch= */ true)).isEqualTo(Outcome.EXECUTED);
+    }
+
+    private Outcome submitBesideRestoringMember(boolean changesEpoch) {
+        List<Outcome> outcomes = new ArrayList<>();
+        runScript(3, () -> {
+            advanceTime(3 * SECOND);
+            getHost(2).stopProcess();
+            getHost(2).restoreMicros = 20 * SECOND;
+            getHost(2).startProcess();
+            advanceTime(3 * SECOND);
+            if (changesEpoch) {
+                requestChange(0, getEpoch().createSuccessor());
+            }
+            advanceTime(3 * SECOND);
+            getHost(1).stopProcess();
+            advanceTime(3 * SECOND);
+
+            outcomes.add(submitRequest(0));
+
+            getHost(1).startProcess();
+            waitUntil(simulation::areAllMembersServing);
+        });
+        return outcomes.getFirst();
+    }
+
     private void installBinary(int memberId, int maxClusterVersion) {
         getHost(memberId).stopProcess();
         getHost(memberId).maxClusterVersion = maxClusterVersion;
