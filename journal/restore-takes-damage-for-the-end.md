@@ -13,7 +13,7 @@ archive's new `archive.span`. Without `--time`, any of these is an error. `backu
 
 **Cost.** Each `backup-feed` reads and decodes the whole archive.
 
-**Limit.** A replica's directory, or an archive of 0.5.0, that has lost its last segment together with its index leaves no evidence.
+**Limit.** A directory that only 0.5.0 has written leaves no evidence if it loses its last segment together with its index. [Later replicas do](lost-last-segment-is-taken-for-the-end.md).
 
 **Test.** `FeedArchiveTest`. The earlier tests damaged only replicas' feeds, which peers repair, and the simulator runs no tools.
 

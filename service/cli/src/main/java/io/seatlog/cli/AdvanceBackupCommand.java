@@ -58,7 +58,7 @@ final class AdvanceBackupCommand implements Callable<Integer> {
         output.printf(
                 "A request ID from before %s gets its stored result, or else REQUEST_EXPIRED%n", advanced.requestEnd());
         output.printf(
-                "It has catalog_seats = %d; repeat each 'seatlog capacity' since the backup after the restore%n",
+                "It has catalog_seats = %d%n",
                 BackupFile.getCatalogSeats(advanced.file().header()));
         return ExitCode.OK;
     }

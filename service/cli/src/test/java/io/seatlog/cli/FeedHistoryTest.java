@@ -18,12 +18,14 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
 import io.seatlog.server.SeatServer;
 import io.seatlog.server.backup.BackupFile;
+import io.seatlog.server.feed.FeedBackups;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -139,6 +141,31 @@ class FeedHistoryTest {
         requireSuccess(
                 CliResult.runCommand("advance-backup", backup, advanced, "--feed", archive, "--time", timeMillis));
         checkRestoredCluster(advanced, purchase);
+    }
+
+    @Test
+    void advancedBackupHasTheCapacityOfItsTime() throws Exception {
+        Path backup = directory.resolve("tour.backup");
+        Path archive = directory.resolve("archive");
+        long timeMillis;
+        try (var cluster = new InProcessCluster(directory, 10, 1, "sydney")) {
+            requireSuccess(CliResult.runCommand("backup", backup, "--config", directory));
+            timeMillis = separateCommands(cluster);
+            requireSuccess(
+                    CliResult.runCommand("capacity", "seat_count=50", "catalog_seats=10000001", "--config", directory));
+            requireSuccess(CliResult.runCommand("backup-feed", archive, "--config", directory));
+        }
+        Path earlier = directory.resolve("earlier.backup");
+        FeedBackups.advanceBackup(backup, archive, Instant.ofEpochMilli(timeMillis), earlier);
+        assertThat(BackupFile.verifyFile(earlier).header().getSeatCount()).isEqualTo(10);
+
+        for (Path feed : List.of(archive, directory.resolve("sydney/feed"))) {
+            Path latest = directory.resolve(feed.getFileName() + ".backup");
+            FeedBackups.advanceBackup(backup, feed, null, latest);
+            assertThat(BackupFile.verifyFile(latest).header().getSeatCount()).isEqualTo(50);
+            assertThat(BackupFile.verifyFile(latest).header().getCatalogSeats()).isEqualTo(10_000_001);
+            requireSuccess(CliResult.runCommand("export-backup", latest));
+        }
     }
 
     private void checkRestoredCluster(Path backup, SeatResult purchase) throws Exception {

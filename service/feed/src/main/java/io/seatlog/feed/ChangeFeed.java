@@ -159,6 +159,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     @Override
     public void onEpochStarted(Epoch epoch) {
         setClusterVersion(epoch.clusterVersion());
+        writer.addCapacities(CapacityHistory.createForEpoch(epoch));
     }
 
     /** Selects the format of new segments. The version of a cluster never decreases. */
@@ -455,7 +456,8 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
                 Math.max(store.getBounds().startMicros(), replicator.getOriginMicros()),
                 !hasEvent
                         || (store.hasReadErrors() && !replicator.findGaps(store).isEmpty()),
-                isWriteFailing);
+                isWriteFailing,
+                writer.getCapacities());
     }
 
     /** Returns why the feed cannot be written, or null. */

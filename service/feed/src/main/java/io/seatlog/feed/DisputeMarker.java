@@ -18,8 +18,12 @@ final class DisputeMarker {
     private boolean exists;
 
     DisputeMarker(FeedOptions options) {
-        Path directory = options.directory().toAbsolutePath();
-        file = directory.resolveSibling(directory.getFileName() + "-disputed");
+        file = getMarkerPath(options.directory());
+    }
+
+    static Path getMarkerPath(Path feedDirectory) {
+        Path directory = feedDirectory.toAbsolutePath().normalize();
+        return directory.resolveSibling(directory.getFileName() + "-disputed");
     }
 
     synchronized void loadMarker() {

@@ -106,6 +106,9 @@ public final class FeedArchive {
             throws IOException {
         Map<FeedPeer, FeedPeer.Report> reportsByPeer = new ConcurrentHashMap<>();
         ImmutableRangeSet<Long> offeredRanges = fetchOfferedRanges(replicas, reportsByPeer);
+        for (FeedPeer.Report report : reportsByPeer.values()) {
+            store.saveCapacities(report.capacities());
+        }
         if (!offeredRanges.isEmpty()) {
             long lastMicros = offeredRanges.span().upperEndpoint();
             if (content.getSpan().isEmpty()

@@ -36,6 +36,9 @@ public final class FeedDirectory {
     private ImmutableRangeSet<Long> span = ImmutableRangeSet.of();
     private long readableEndMicros;
 
+    /** Ends at the rank in {@link FeedStore#END_FILE}. */
+    private ImmutableRangeSet<Long> reachedRanks = ImmutableRangeSet.of();
+
     /** A file with unreadable bytes at its end, unless a later file has the last readable change. */
     private @Nullable Path damagedFile;
 
@@ -50,7 +53,15 @@ public final class FeedDirectory {
                 "%s has the file '%s', so its replica's results differ from the cluster's; use another directory",
                 directory,
                 FeedStore.DIVERGED_FILE);
+        Path disputeMarker = DisputeMarker.getMarkerPath(directory);
+        checkArgument(
+                !Files.exists(disputeMarker),
+                "%s exists, so the results in %s are disputed; use another directory, or a copy of this one if its replica is correct",
+                disputeMarker,
+                directory);
         var content = new FeedDirectory(directory);
+        // A running replica writes it after the segment.
+        boolean isEndIntact = content.loadEnd();
         try (var indexFiles = Files.newDirectoryStream(directory, "*.segment.index")) {
             for (Path file : indexFiles) {
                 content.loadIndex(file);
@@ -59,9 +70,26 @@ public final class FeedDirectory {
         for (Path file : FeedStore.listSegmentFiles(directory)) {
             content.loadSegment(file, clusterId, schema);
         }
+        if (!isEndIntact) {
+            content.damagedFile = directory.resolve(FeedStore.END_FILE);
+        }
         content.loadSpan();
         content.loadCompleteTime();
         return content;
+    }
+
+    /** Returns false if the file is damaged. */
+    private boolean loadEnd() throws IOException {
+        try {
+            ByteReader content =
+                    Frames.readFrame(ByteBuffer.wrap(Files.readAllBytes(directory.resolve(FeedStore.END_FILE))));
+            reachedRanks = ImmutableRangeSet.of(Range.atMost(content.readVarint()));
+        } catch (NoSuchFileException _) {
+            // Neither backup-feed nor release 0.5.0 writes it.
+        } catch (DamagedFeedException _) {
+            return false;
+        }
+        return true;
     }
 
     private void loadIndex(Path file) throws IOException {
@@ -142,6 +170,18 @@ public final class FeedDirectory {
         return directory.toString();
     }
 
+    /** @throws IllegalArgumentException if their file is damaged */
+    public CapacityHistory readCapacities() throws IOException {
+        try {
+            return CapacityHistory.readFile(directory);
+        } catch (DamagedFeedException exception) {
+            throw new IllegalArgumentException(
+                    directory.resolve(CapacityHistory.FILE_NAME)
+                            + " is damaged; run backup-feed again, or delete the file and repeat 'seatlog capacity' after the restore",
+                    exception);
+        }
+    }
+
     /** Reading a page verifies it. */
     public SegmentMap getSegments() {
         return segments;
@@ -153,7 +193,8 @@ public final class FeedDirectory {
      * @throws IllegalArgumentException if later changes are lost, or may be
      */
     public long requireEndMicros() {
-        RangeSet<Long> laterRanks = span.union(indexedRanges).subRangeSet(Range.greaterThan(readableEndMicros));
+        RangeSet<Long> laterRanks =
+                span.union(indexedRanges).union(reachedRanks).subRangeSet(Range.greaterThan(readableEndMicros));
         String remedy = "; run backup-feed again, use another replica's directory, or pass --time to end earlier";
         if (!laterRanks.isEmpty()) {
             throw new IllegalArgumentException("%s lacks the changes after %s, although it should reach %s%s"

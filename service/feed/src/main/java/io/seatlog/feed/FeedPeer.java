@@ -22,7 +22,27 @@ public interface FeedPeer {
             boolean isRefusing,
             long startMicros,
             boolean isPartial,
-            boolean isWriteFailing) {}
+            boolean isWriteFailing,
+            CapacityHistory capacities) {
+        public Report(
+                ImmutableRangeSet<Long> durableRanges,
+                long recentFloorMicros,
+                long durableMicros,
+                boolean isRefusing,
+                long startMicros,
+                boolean isPartial,
+                boolean isWriteFailing) {
+            this(
+                    durableRanges,
+                    recentFloorMicros,
+                    durableMicros,
+                    isRefusing,
+                    startMicros,
+                    isPartial,
+                    isWriteFailing,
+                    CapacityHistory.EMPTY);
+        }
+    }
 
     interface BlockSink {
         void addBlock(ChangeBlock block) throws IOException;

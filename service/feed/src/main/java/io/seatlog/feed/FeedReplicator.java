@@ -200,6 +200,9 @@ final class FeedReplicator {
         Map<FeedPeer, FeedPeer.Report> reportsByPeer = new HashMap<>(reports.reportsByPeer());
         reportsByPeer.compute(peer, (_, _) -> report);
         publishReports(reportsByPeer);
+        if (report != null) {
+            writer.addCapacities(report.capacities());
+        }
         fillerTimer.wakeThread();
     }
 

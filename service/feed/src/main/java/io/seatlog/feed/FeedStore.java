@@ -1,6 +1,8 @@
 package io.seatlog.feed;
 
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import io.seatlog.command.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -27,6 +29,10 @@ final class FeedStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(FeedStore.class);
     private static final String FLOOR_FILE = "floor";
     static final String DIVERGED_FILE = "diverged";
+
+    /** A rank that the segments have reached, as one frame. It lies in the last one, whose loss it shows. */
+    static final String END_FILE = "end";
+
     private static final Comparator<Segment> DELETION_ORDER = Comparator.comparing(
                     (Segment segment) -> segment.getRange().upperEndpoint())
             .thenComparing(segment -> segment.file);
@@ -45,7 +51,11 @@ final class FeedStore {
     /** Keeps a repair from writing the index of a segment that is being deleted. */
     private final Object deletionLock = new Object();
 
+    private final AtomicLong publishedSegmentCount = new AtomicLong();
+
     private HistoryBounds savedBounds;
+    private CapacityHistory savedCapacities;
+    private long savedSegmentCount;
     private long closedBytes;
     private volatile boolean hasIgnoredBlocks;
     private volatile boolean packsChanges;
@@ -62,6 +72,7 @@ final class FeedStore {
         moveDivergedFilesAside();
         savedBounds = readBounds();
         bounds.set(savedBounds);
+        savedCapacities = readCapacities();
         for (Path file : listSegmentFiles(directory)) {
             String name = file.getFileName().toString();
             lastSegmentNumber.set(Long.parseLong(name.substring(0, name.indexOf('.'))));
@@ -128,6 +139,18 @@ final class FeedStore {
         }
     }
 
+    private CapacityHistory readCapacities() {
+        try {
+            return CapacityHistory.readFile(options.directory());
+        } catch (IOException exception) {
+            LOGGER.warn(
+                    "Cannot read {}: {}. The replicas establish it again.",
+                    options.directory().resolve(CapacityHistory.FILE_NAME),
+                    exception.toString());
+            return CapacityHistory.EMPTY;
+        }
+    }
+
     /** A directory on its own disk outlives the data directory of a diverged replica, but has that replica's results. */
     void markDiverged() throws IOException {
         Path marker = options.directory().resolve(DIVERGED_FILE);
@@ -190,6 +213,28 @@ final class FeedStore {
         }
     }
 
+    /** Adds {@code capacities} to the file, and returns its content. Only one thread may call it. */
+    CapacityHistory saveCapacities(CapacityHistory capacities) throws IOException {
+        CapacityHistory merged = savedCapacities.mergeHistory(capacities);
+        if (!merged.equals(savedCapacities)) {
+            FeedFiles.replaceFile(options.directory().resolve(CapacityHistory.FILE_NAME), merged.encodeFrame());
+            savedCapacities = merged;
+        }
+        return merged;
+    }
+
+    /** Writes {@link #END_FILE} once per new segment. Only one thread may call it. */
+    void saveEnd() throws IOException {
+        long segmentCount = publishedSegmentCount.get();
+        RangeSet<Long> coverage = segmentMap.getCoverage();
+        if (segmentCount != savedSegmentCount && !coverage.isEmpty()) {
+            var content = new ByteWriter(16);
+            content.writeVarint(coverage.span().upperEndpoint());
+            FeedFiles.replaceFile(options.directory().resolve(END_FILE), Frames.createFrame(content));
+            savedSegmentCount = segmentCount;
+        }
+    }
+
     synchronized long countBytes() {
         return closedBytes
                 + openSegments.stream().mapToLong(Segment::getByteCount).sum();
@@ -208,8 +253,11 @@ final class FeedStore {
 
     /** Publishes the durable blocks of {@code segment} after {@code afterMicros}. */
     void addRange(Segment segment, long afterMicros) {
-        openSegments.add(segment);
+        boolean isNew = openSegments.add(segment);
         segmentMap.addRange(Range.openClosed(afterMicros, segment.getRange().upperEndpoint()), segment);
+        if (isNew) {
+            publishedSegmentCount.incrementAndGet();
+        }
     }
 
     /** Subjects {@code segment} to retention. A further call updates its size. */

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,7 @@ final class FeedWriter {
     private final DisputeMarker disputeMarker;
     private final StepTimer timer = new StepTimer();
     private final AtomicLong requestedMicros = new AtomicLong();
+    private final AtomicReference<CapacityHistory> capacities = new AtomicReference<>(CapacityHistory.EMPTY);
     private final Thread thread =
             Thread.ofPlatform().daemon().name("feed-writer").unstarted(this::runSteps);
     private @Nullable SegmentAppender appender;
@@ -99,6 +102,14 @@ final class FeedWriter {
         packsChanges = true;
     }
 
+    void addCapacities(CapacityHistory added) {
+        capacities.accumulateAndGet(added, CapacityHistory::mergeHistory);
+    }
+
+    CapacityHistory getCapacities() {
+        return Objects.requireNonNull(capacities.get());
+    }
+
     void markDiverged() {
         hasDiverged = true;
     }
@@ -146,6 +157,8 @@ final class FeedWriter {
                 disputeMarker.finishRewrite();
             }
             openStore.saveBounds();
+            openStore.saveEnd();
+            addCapacities(openStore.saveCapacities(getCapacities()));
             openStore.checkFreeSpace();
             if (failure != null && recent.getHeadMicros() - writtenMicros < IDLE_BLOCK_MICROS) {
                 failure = null;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
+import io.seatlog.command.Epoch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -206,6 +207,66 @@ class FeedArchiveTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> readAllIds(feedDirectory))
                 .withMessageContaining("diverged");
+    }
+
+    @Test
+    void deletedLastSegmentOfAReplicaIsNotTheEnd() throws Exception {
+        Path feedDirectory = directory.resolve("feed");
+        replica.close();
+        replica = new TestFeed(feedDirectory);
+        replica.restoreSnapshot(6);
+        replica.writeSeconds(7, 7);
+        replica.close();
+        assertThat(readAllIds(feedDirectory)).isEqualTo(TestFeed.listExpectedIds(1, 7));
+
+        Path segment = findLastSegment(feedDirectory);
+        Files.delete(segment);
+        Files.deleteIfExists(Segment.getIndexPath(segment));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readAllIds(feedDirectory))
+                .withMessageContaining("lacks the changes after");
+    }
+
+    @Test
+    void directoryOfAReplicaIsNotReadDuringADispute() throws Exception {
+        Path feedDirectory = directory.resolve("feed");
+
+        replica.feed.setDisputed(true);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readAllIds(feedDirectory))
+                .withMessageContaining("are disputed");
+
+        replica.feed.setDisputed(false);
+        assertThat(readAllIds(feedDirectory)).isEqualTo(TestFeed.listExpectedIds(1, 6));
+    }
+
+    @Test
+    void capacitiesReachANewReplicaAndReplaceADamagedFileInTheArchive() throws Exception {
+        Epoch raised = Epoch.createFirst(1, 0, 0)
+                .createSuccessor()
+                .withCapacity("seats", 50)
+                .withStartMicros(2 * SECOND);
+        replica.feed.onEpochStarted(raised);
+        try (var newcomer = new TestFeed(directory.resolve("newcomer"))) {
+            newcomer.feed.onEpochStarted(raised.createSuccessor().withStartMicros(5 * SECOND));
+            newcomer.feed.startFeed();
+            newcomer.feed.setPeers(List.of(replica), 1);
+            TestFeed.waitUntil(
+                    () -> newcomer.feed.createReport(0).capacities().findCapacity("seats", 2 * SECOND) == 50);
+            Files.write(archive.resolve(CapacityHistory.FILE_NAME), new byte[3]);
+            var content = FeedDirectory.loadDirectory(archive, TestFeed.CLUSTER_ID, new TestCommands());
+            assertThatIllegalArgumentException()
+                    .isThrownBy(content::readCapacities)
+                    .withMessageContaining("is damaged");
+
+            updateArchive(newcomer);
+
+            assertThat(content.readCapacities().findCapacity("seats", 2 * SECOND))
+                    .isEqualTo(50);
+            assertThat(content.readCapacities().findCapacity("seats", 2 * SECOND - 1))
+                    .isZero();
+        }
     }
 
     private FeedArchive.Update updateArchive() throws IOException {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.RangeSet;
+import com.google.common.primitives.Longs;
 import io.grpc.Status;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -13,11 +14,13 @@ import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Epoch;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.feed.CapacityHistory;
 import io.seatlog.feed.ChangeBlock;
 import io.seatlog.feed.CompleteTimes;
 import io.seatlog.feed.FeedArchive;
 import io.seatlog.feed.FeedDirectory;
 import io.seatlog.replica.Backup;
+import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.backup.BackupParts;
 import io.seatlog.storage.DurableFiles;
@@ -137,6 +140,9 @@ public final class FeedBackups {
                 toCompleteTime(throughMicros),
                 source,
                 toInstant(header.getHorizonMicros()));
+        CapacityHistory capacities = feed.readCapacities();
+        // An idle feed can end before its last raise.
+        long capacityTimeMicros = time == null ? Long.MAX_VALUE : throughMicros;
         var inventory = new Inventory(header.getSeatCount(), BackupFile.getCatalogSeats(header));
         var replayer = new StateReplayer(inventory, header, parts);
         while (replayer.getCursorMicros() < throughMicros) {
@@ -148,6 +154,14 @@ public final class FeedBackups {
                 : throughMicros;
         long horizonMicros =
                 time == null ? throughMicros : replayer.applyEarlyChanges(readEarlyChanges(feed, throughMicros));
+        inventory
+                .getSeats()
+                .growSeats(Math.toIntExact(capacities.findCapacity(SeatInventory.CAPACITY_KEY, capacityTimeMicros)));
+        long catalogSeats = Longs.max(
+                BackupFile.getCatalogSeats(header),
+                capacities.findCapacity(Inventory.CAPACITY_KEY, capacityTimeMicros),
+                // A feed of release 0.5.0 has no capacities.
+                inventory.getCatalog().getTotals().reservedSeats());
         Instant requestEnd = Instant.ofEpochMilli(replayer.expireUnknownRequestIds());
         BackupFile file = BackupFile.writeFile(
                 target,
@@ -157,9 +171,7 @@ public final class FeedBackups {
                                 // The feed does not record when the version was raised. Both have the same parts.
                                 .setClusterVersion(Math.max(header.getClusterVersion(), Epoch.SECOND_CLUSTER_VERSION))
                                 .setSeatCount(inventory.getSeats().getSeatCount())
-                                .setCatalogSeats(Math.max(
-                                        BackupFile.getCatalogSeats(header),
-                                        inventory.getCatalog().getTotals().reservedSeats()))
+                                .setCatalogSeats(catalogSeats)
                                 .build(),
                         new Backup(watermarkMicros, replayer.captureSnapshot())));
         return new AdvancedBackup(file, requestEnd);

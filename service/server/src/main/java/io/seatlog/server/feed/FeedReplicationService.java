@@ -11,6 +11,7 @@ import io.seatlog.api.FeedReport;
 import io.seatlog.api.GetFeedReportRequest;
 import io.seatlog.api.ReadFeedBlocksRequest;
 import io.seatlog.feed.BlockCodec;
+import io.seatlog.feed.CapacityHistory;
 import io.seatlog.feed.ChangeBlock;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.feed.FeedPeer;
@@ -48,6 +49,10 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
                         .setStartMicros(report.startMicros())
                         .setIsPartial(report.isPartial())
                         .setIsWriteFailing(report.isWriteFailing());
+                if (!report.capacities().equals(CapacityHistory.EMPTY)) {
+                    response.setCapacities(
+                            UnsafeByteOperations.unsafeWrap(report.capacities().encodeFrame()));
+                }
                 for (Range<Long> range : report.durableRanges().asRanges()) {
                     response.addDurableBoundsMicros(range.lowerEndpoint())
                             .addDurableBoundsMicros(range.upperEndpoint());

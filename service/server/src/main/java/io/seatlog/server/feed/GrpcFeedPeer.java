@@ -22,9 +22,11 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.SecurityConfig;
 import io.seatlog.feed.BlockCodec;
+import io.seatlog.feed.CapacityHistory;
 import io.seatlog.feed.FeedPeer;
 import io.seatlog.server.connection.ClientSecurity;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
@@ -172,7 +174,18 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
                 report.getIsRefusing(),
                 report.getStartMicros(),
                 isPartial,
-                report.getIsWriteFailing());
+                report.getIsWriteFailing(),
+                decodeCapacities(report));
+    }
+
+    private static CapacityHistory decodeCapacities(FeedReport report) {
+        try {
+            return report.getCapacities().isEmpty()
+                    ? CapacityHistory.EMPTY
+                    : CapacityHistory.decodeFrame(report.getCapacities().toByteArray());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     @Override
