@@ -299,8 +299,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         PendingResponse pending = reserveResponse();
         pending.weight = head.method().equals(HttpMethod.POST) ? 1 : OTHER_REQUEST_WEIGHT;
         pendingWeight += pending.weight;
-        TokenTable requestTokens = tokens;
-        pending.isRevoked = () -> isReadRevoked(match, requestTokens);
+        // The check retains the request, which the memory limits do not count for a completed response.
+        if (security != null && match.route().method().equals(HttpMethod.GET)) {
+            TokenTable requestTokens = tokens;
+            pending.isRevoked = () -> isReadRevoked(match, requestTokens);
+        }
         var _ = Router.handleRequest(
                         match, bodyBytes, caller, connection.socketOutput, permit -> pending.permit = permit)
                 .thenAcceptAsync(
@@ -322,7 +325,6 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private boolean isReadRevoked(Router.Match match, @Nullable TokenTable requestTokens) {
         return security != null
                 && security.getTokens() != requestTokens
-                && match.route().method().equals(HttpMethod.GET)
                 && !security.authenticateRequest(match.head())
                         .hasAccess(match.route().access());
     }
