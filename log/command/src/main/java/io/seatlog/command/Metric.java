@@ -5,6 +5,7 @@ public enum Metric {
     FAST_PATH_COMMANDS_TOTAL("Commands coordinated here that committed in one round trip"),
     SLOW_PATH_COMMANDS_TOTAL("Commands coordinated here that needed a second round trip or recovery"),
     PROPOSED_INSTANCES_TOTAL("Instances coordinated here"),
+    STORED_COMMAND_BYTES_TOTAL("Bytes of the commands of all coordinators that this replica has stored"),
     EXECUTED_COMMANDS_TOTAL("Commands of all coordinators that the executor has processed"),
     JOINED_COMMANDS_TOTAL("Retries answered with the result of another attempt before their own instance executed"),
     REFUSED_COMMANDS_TOTAL("Commands refused with OVERLOADED or NO_QUORUM"),

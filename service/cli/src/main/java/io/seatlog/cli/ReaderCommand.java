@@ -101,7 +101,8 @@ final class ReaderCommand implements Callable<Integer> {
         SoftHeapLimit.startAdjusting(
                 () -> ServerCommand.estimateStateBytes(
                         config.getSeatCount() + config.getCatalogSeats(), ReadReplica.countBackupBytes(dataDirectory)),
-                () -> true);
+                () -> true,
+                SoftHeapLimit::readAllocatedBytes);
         try (var _ = new ShutdownHandler(this::stopReader);
                 var reader = ReadReplica.start(config, options, () -> ClusterCredentials.loadCredentials(config))) {
             startedReader = reader;

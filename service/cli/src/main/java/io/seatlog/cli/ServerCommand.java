@@ -95,7 +95,8 @@ final class ServerCommand implements Callable<Integer> {
         startupLogBytes = StorageFiles.countLogBytes(replica.dataDirectory);
         SoftHeapLimit.startAdjusting(
                 () -> estimateStateBytes(seatCount, checkpoint.toFile().length()) + getStartupLogBytes(),
-                this::isServing);
+                this::isServing,
+                this::getStoredCommandBytes);
 
         Files.createDirectories(replica.dataDirectory);
         if (confirmation.isGiven) {
@@ -142,6 +143,11 @@ final class ServerCommand implements Callable<Integer> {
     private long getStartupLogBytes() {
         startupLogBytes = isServing() ? 0 : startupLogBytes;
         return startupLogBytes;
+    }
+
+    private long getStoredCommandBytes() {
+        SeatServer server = startedServer;
+        return server == null ? 0 : server.getStoredCommandBytes();
     }
 
     private boolean isServing() {

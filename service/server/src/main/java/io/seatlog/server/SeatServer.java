@@ -323,6 +323,10 @@ public final class SeatServer implements AutoCloseable {
         return replica.getStatus().state().isServing();
     }
 
+    public long getStoredCommandBytes() {
+        return replica.getStatus().metrics().getOrDefault(Metric.STORED_COMMAND_BYTES_TOTAL, 0L);
+    }
+
     List<Route> listRoutes() {
         return frontEnd.listRoutes();
     }

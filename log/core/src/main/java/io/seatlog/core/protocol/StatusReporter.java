@@ -44,6 +44,7 @@ record StatusReporter(
         AdmissionController admission) {
     LogStatus getStatus() {
         ExecutorOutput.Progress progress = feed.getProgress();
+        counters.add(Metric.STORED_COMMAND_BYTES_TOTAL, store.takeStoredCommandBytes());
         Map<Metric, Long> metrics = counters.copyMetrics();
         metrics.put(Metric.EXECUTED_COMMANDS_TOTAL, progress.executedCommandCount());
         metrics.put(Metric.IN_FLIGHT_COMMANDS, admission.getInFlightCommandCount());

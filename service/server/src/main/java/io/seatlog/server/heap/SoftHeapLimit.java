@@ -19,16 +19,22 @@ import java.util.function.LongSupplier;
  */
 public final class SoftHeapLimit {
     private static final String OPTION_NAME = "SoftMaxHeapSize";
-    private static final long MIN_MARGIN_BYTES = 640L << 20;
+
+    /** About 3 s of the reference load's garbage. */
+    private static final long MIN_MARGIN_BYTES = 448L << 20;
+
     private static final int LIVE_BYTES_PER_MARGIN_BYTE = 5;
 
     /** A large state is primitive arrays that change in place, so a collection costs little more for it. */
     private static final long MAX_MARGIN_BYTES = 1280L << 20;
 
-    /** A collection costs about the same however much garbage it finds, so the margin lasts this long at any load. */
-    private static final long MARGIN_SECONDS = 4;
+    /** Twice the allocation rate of the reference load. Up to this rate, the minimum margin suffices. */
+    private static final long BASE_BYTES_PER_SECOND = 288L << 20;
 
-    private static final long SAMPLE_SECONDS = 3;
+    /** A collection costs about the same however much garbage it finds, so the margin holds this much of the rate above the base. */
+    private static final long MARGIN_SECONDS = 10;
+
+    private static final long SAMPLE_MILLIS = 3_000;
 
     private static final long MAX_ALLOCATION_MARGIN_BYTES = 3L << 30;
 
@@ -41,7 +47,7 @@ public final class SoftHeapLimit {
      */
     private static final long PEAK_MARGIN_BYTES = 1536L << 20;
 
-    private static final long REFERENCE_LIVE_BYTES = 2 * MIN_MARGIN_BYTES;
+    private static final long REFERENCE_LIVE_BYTES = 1280L << 20;
     private static final int MARGIN_BYTES_PER_EXCESS_BYTE = 2;
 
     private static final Duration ALLOCATING_INTERVAL = Duration.ofMillis(50);
@@ -54,19 +60,21 @@ public final class SoftHeapLimit {
     private final LongSupplier estimateStateBytes;
     private final BooleanSupplier isServing;
     private final boolean isAdjustable;
-    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private final LongSupplier countCommandBytes;
     private long limitBytes;
     private long stateBytes;
     private long sampledNanos = System.nanoTime();
-    private long sampledAllocatedBytes = threads.getTotalThreadAllocatedBytes();
-    private long previousBytesPerSecond;
-    private long sustainedBytesPerSecond;
+    private long sampledAllocatedBytes = readAllocatedBytes();
+    private long sampledCommandBytes;
+    private final AllocationRate allocationRate = new AllocationRate();
 
     private SoftHeapLimit(
             MemoryPoolMXBean oldGeneration,
             long minMarginBytes,
             LongSupplier estimateStateBytes,
-            BooleanSupplier isServing) {
+            BooleanSupplier isServing,
+            LongSupplier countCommandBytes) {
+        this.countCommandBytes = countCommandBytes;
         this.isServing = isServing;
         this.estimateStateBytes = estimateStateBytes;
         GarbageCollectorMXBean majorCycles = ManagementFactory.getGarbageCollectorMXBeans().stream()
@@ -89,7 +97,7 @@ public final class SoftHeapLimit {
 
     /** Like {@link #startAdjusting()}, and keeps at least {@code minMarginBytes} above the live data. */
     public static void startAdjusting(long minMarginBytes) {
-        startAdjusting(minMarginBytes, () -> 0, () -> true);
+        startAdjusting(minMarginBytes, () -> 0, () -> true, SoftHeapLimit::readAllocatedBytes);
     }
 
     /**
@@ -97,16 +105,26 @@ public final class SoftHeapLimit {
      * prefaulting: it would wait for ZGC's serial commits, and leave the state in small pages.
      *
      * @param isServing false during a restore and a catch-up, whose garbage would otherwise widen the margin for good
+     * @param countCommandBytes a counter of the load, which bounds the garbage that widens the margin
      */
-    public static void startAdjusting(LongSupplier estimateStateBytes, BooleanSupplier isServing) {
-        startAdjusting(0, estimateStateBytes, isServing);
+    public static void startAdjusting(
+            LongSupplier estimateStateBytes, BooleanSupplier isServing, LongSupplier countCommandBytes) {
+        startAdjusting(0, estimateStateBytes, isServing, countCommandBytes);
+    }
+
+    /** Returns what the process has allocated. It serves as the counter of a load whose garbage all counts. */
+    public static long readAllocatedBytes() {
+        return ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getTotalThreadAllocatedBytes();
     }
 
     private static void startAdjusting(
-            long minMarginBytes, LongSupplier estimateStateBytes, BooleanSupplier isServing) {
+            long minMarginBytes,
+            LongSupplier estimateStateBytes,
+            BooleanSupplier isServing,
+            LongSupplier countCommandBytes) {
         ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getName().equals("ZGC Old Generation"))
-                .map(pool -> new SoftHeapLimit(pool, minMarginBytes, estimateStateBytes, isServing))
+                .map(pool -> new SoftHeapLimit(pool, minMarginBytes, estimateStateBytes, isServing, countCommandBytes))
                 .forEach(limit ->
                         Thread.ofPlatform().daemon().name("soft-heap-limit").start(limit::runAdjustments));
     }
@@ -131,7 +149,7 @@ public final class SoftHeapLimit {
         stateBytes = estimateStateBytes.getAsLong();
         long newLimitBytes = computeLimitBytes(
                 Math.max(liveData.getLiveBytes(), stateBytes) + Math.max(0, minMarginBytes - MIN_MARGIN_BYTES),
-                sustainedBytesPerSecond,
+                allocationRate.getSustainedBytesPerSecond(),
                 Runtime.getRuntime().maxMemory());
         // A replica keeps the memory that it has committed, so a limit below that would only add cycles.
         newLimitBytes = Math.max(
@@ -142,24 +160,26 @@ public final class SoftHeapLimit {
         }
     }
 
-    /** The heap never shrinks, so a short burst must not count. */
     private void sampleAllocationRate() {
-        long elapsedSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - sampledNanos);
-        if (elapsedSeconds >= SAMPLE_SECONDS) {
-            long allocatedBytes = threads.getTotalThreadAllocatedBytes();
-            long bytesPerSecond =
-                    isServing.getAsBoolean() ? (allocatedBytes - sampledAllocatedBytes) / elapsedSeconds : 0;
-            sustainedBytesPerSecond = Math.min(bytesPerSecond, previousBytesPerSecond);
-            previousBytesPerSecond = bytesPerSecond;
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sampledNanos);
+        if (elapsedMillis >= SAMPLE_MILLIS) {
+            long allocatedBytes = readAllocatedBytes();
+            long commandBytes = countCommandBytes.getAsLong();
+            allocationRate.recordSample(
+                    allocatedBytes - sampledAllocatedBytes,
+                    isServing.getAsBoolean() ? commandBytes - sampledCommandBytes : 0,
+                    elapsedMillis);
+            sampledCommandBytes = commandBytes;
             sampledAllocatedBytes = allocatedBytes;
             sampledNanos = System.nanoTime();
         }
     }
 
     static long computeLimitBytes(long liveBytes, long allocatedBytesPerSecond, long maxHeapBytes) {
-        long excessMarginBytes = MIN_MARGIN_BYTES + MARGIN_BYTES_PER_EXCESS_BYTE * (liveBytes - REFERENCE_LIVE_BYTES);
+        long excessMarginBytes = REFERENCE_LIVE_BYTES / LIVE_BYTES_PER_ALLOCATION_MARGIN_BYTE
+                + MARGIN_BYTES_PER_EXCESS_BYTE * (liveBytes - REFERENCE_LIVE_BYTES);
         long allocationMarginBytes = Math.min(
-                allocatedBytesPerSecond * MARGIN_SECONDS,
+                (allocatedBytesPerSecond - BASE_BYTES_PER_SECOND) * MARGIN_SECONDS,
                 Math.max(
                         liveBytes / LIVE_BYTES_PER_ALLOCATION_MARGIN_BYTE,
                         Math.min(excessMarginBytes, PEAK_MARGIN_BYTES)));
@@ -167,6 +187,26 @@ public final class SoftHeapLimit {
                 Math.clamp(allocationMarginBytes, MIN_MARGIN_BYTES, MAX_ALLOCATION_MARGIN_BYTES),
                 Math.min(liveBytes / LIVE_BYTES_PER_MARGIN_BYTE, MAX_MARGIN_BYTES));
         return Math.min(maxHeapBytes, Math.max(HeapPreTouch.WORKING_HEAP_BYTES, liveBytes + marginBytes));
+    }
+
+    /** The heap never shrinks, so only the lasting garbage of commands counts, and not that of a burst or a peer's catch-up. */
+    static final class AllocationRate {
+        /** A command's garbage is 10 to 15 times its size. */
+        private static final int MAX_BYTES_PER_COMMAND_BYTE = 20;
+
+        private long previousBytesPerSecond;
+        private long sustainedBytesPerSecond;
+
+        void recordSample(long allocatedBytes, long commandBytes, long elapsedMillis) {
+            long bytesPerSecond =
+                    Math.min(allocatedBytes, MAX_BYTES_PER_COMMAND_BYTE * commandBytes) * 1_000 / elapsedMillis;
+            sustainedBytesPerSecond = Math.min(bytesPerSecond, previousBytesPerSecond);
+            previousBytesPerSecond = bytesPerSecond;
+        }
+
+        long getSustainedBytesPerSecond() {
+            return sustainedBytesPerSecond;
+        }
     }
 
     /**

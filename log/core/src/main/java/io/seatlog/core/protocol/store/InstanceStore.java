@@ -42,6 +42,7 @@ public final class InstanceStore {
 
     private long uncachedThrough;
     private long retainedBytes;
+    private long untakenCommandBytes;
 
     public InstanceStore(int replicaCount, Outbox outbox) {
         this(replicaCount, 0, outbox);
@@ -318,6 +319,13 @@ public final class InstanceStore {
         }
     }
 
+    /** Returns the bytes of the commands that were stored since the last call. */
+    public long takeStoredCommandBytes() {
+        long byteCount = untakenCommandBytes;
+        untakenCommandBytes = 0;
+        return byteCount;
+    }
+
     /** Returns the lowest timestamp of a retained instance, or Long.MAX_VALUE. */
     public long findOldestTimestamp() {
         return logs.stream()
@@ -342,6 +350,7 @@ public final class InstanceStore {
             log.known.add(Interval.createSingleton(timestamp));
             applyLoggedNop(log, new Interval(proposal.previousTimestamp(), timestamp - 1));
             retainedBytes += getByteCount(proposal);
+            untakenCommandBytes += proposal.batch().getByteCount();
             log.storedInstanceCount++;
             log.storedCommandCount += proposal.batch().commandCount();
         }
