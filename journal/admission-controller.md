@@ -31,7 +31,7 @@ unknown outcomes, and the executed share of the capacity.
 | 50 and 150 ms, with [early messages](early-messages.md); 4 seeds | | 7.3; 0; 84 to 93% |
 | Also no advice to hedge below 190 ms | | 4.1; 0; 82 to 95% |
 
-With `link`, the last row gives 10; 97; 61 to 77%. In the one traced seed, a replica's links stayed seconds behind although it proposed
+After [later changes](retries-overrun-saturated-links.md), seeds 1 to 30 of `link` with a pause took at most 2.8 s, with no unknown outcome and 85 to 86%. At the time, with `link`, the last row gives 10; 97; 61 to 77%. In the one traced seed, a replica's links stayed seconds behind although it proposed
 nothing. The cause is not known. Unlike the transport, the simulated link never drops an old message.
 
 ## On processes

@@ -29,6 +29,10 @@ Refused share in the simulator, with one replica killed for 10 s of 20:
 **Wrong guess.** I expected the middle column to suffice. The killed replica came back with a backlog, was the third laggard of five, and so throttled more than while it was down.
 Three that restarted together also took each other for needed, so a returning replica now reports only the part that fills its store.
 
+**On processes,** at 80,000 commands/s on 10 cores, two replicas restarted after 10 s, and two others were killed 6 s later. Before, nearly all commands were refused for the 4 s of the backlogs.
+Now none were from the laggards' first votes, in two runs, while they were up to 27 s behind. But on these shared cores they needed over 10 s for their backlogs.
+They had also not begun to vote at the second kill, so those runs lacked a quorum for 3 and 7 s, and answers took 5.8 and 9.5 s. Why they started later was not traced.
+
 **Cost.** While a replica is down, up to f others can fall behind by three quarters of their stores, and refuse their own clients meanwhile. If the cluster then loses more than f in all, those retries wait for that backlog.
 Executors that stay slower than the load still cause refusals once their stores are that full: every quorum needs one of them.
 

@@ -10,6 +10,8 @@
 
 A second share of memory for retries was rejected: any caller can mark its commands, and the growth in flight could then exceed the heap. The table's margin and the commands in flight stay below the 1/8 that every replica already accepts.
 
+**On processes,** the tester's two scripts then had slowest answers of 2.7 and 3.6 s, and no unknown outcome. An earlier run of the first, on cores that other work saturated, took 6.8 s.
+
 **Cost.** While hedges exceed the memory account, new commands lose up to three quarters of it. In a full table whose margin is used, a marked retry without a stored result is refused after 1.5 s instead of at once.
 Callers that repeat refused IDs for over 2.5 s count as such retries, and can use up the margin.
 

@@ -65,8 +65,8 @@ public final class Warmup {
     /** Twice the lag of a replica that has caught up, at round trips of 250 ms. */
     private static final long CAUGHT_UP_LAG_MICROS = 500_000;
 
-    /** Beyond this lag, real commands get the cores. */
-    private static final long MAX_SHARED_LAG_MICROS = 750_000;
+    /** Beyond this lag, real commands get the cores. On saturated ones, the disposable cluster takes seconds to stop. */
+    private static final long MAX_SHARED_LAG_MICROS = 400_000;
 
     private final ReadinessGate gate;
     private final ServerLauncher launcher;

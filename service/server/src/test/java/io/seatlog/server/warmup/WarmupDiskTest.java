@@ -39,6 +39,7 @@ class WarmupDiskTest {
     Path dataDirectory;
 
     private final AtomicInteger startedCount = new AtomicInteger();
+    private LongSupplier lagMicros = () -> 0;
     private Supplier<LogStatus.State> state = () -> LogStatus.State.SERVING;
     private long warmupMillis = 1;
     private LongSupplier spareHeapBytes = () -> Long.MAX_VALUE;
@@ -80,6 +81,16 @@ class WarmupDiskTest {
     void endsWhenTheRealReplicaIsOverloadedAlthoughItExecutesLittle() {
         state = () -> startedCount.get() == 0 ? LogStatus.State.SERVING : LogStatus.State.OVERLOADED;
         warmupMillis = 60_000;
+
+        runWarmup(() -> Long.MAX_VALUE);
+
+        assertThat(startedCount).as("the replicas of only the first cluster").hasValue(3);
+    }
+
+    @Test
+    void endsWhenRealCommandsBeginToWait() {
+        lagMicros = () -> startedCount.get() == 0 ? 0 : 450_000;
+        warmupMillis = 20_000;
 
         runWarmup(() -> Long.MAX_VALUE);
 
@@ -131,7 +142,13 @@ class WarmupDiskTest {
             return new LogStatus(
                     state.get(),
                     List.of(),
-                    Map.of(Metric.SPARE_HEAP_BYTES, spareHeapBytes.getAsLong(), Metric.IN_FLIGHT_COMMANDS, 1L));
+                    Map.of(
+                            Metric.SPARE_HEAP_BYTES,
+                            spareHeapBytes.getAsLong(),
+                            Metric.IN_FLIGHT_COMMANDS,
+                            1L,
+                            Metric.EXECUTION_LAG_MICROS,
+                            lagMicros.getAsLong()));
         }
     }
 }
