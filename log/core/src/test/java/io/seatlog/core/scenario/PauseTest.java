@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Metric;
 import io.seatlog.core.message.Message.Abstain;
+import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.testing.Settings;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,5 +46,35 @@ class PauseTest extends Scenario {
         assertThat(getReplica(R0).getMetric(Metric.SUSPICIONS_TOTAL)).isEqualTo(suspicionCount);
         assertThat(listSent(Abstain.class, R0)).isEmpty();
         assertThat(listSent(Recover.class, R0)).allMatch(recover -> recover.coordinator() == R0);
+    }
+
+    @Test
+    void longerRoundTripAfterTheLastAbstentionSkipsNoFurtherTimestamps() {
+        startCluster();
+        cluster.enableLatency();
+        runFor(SECOND);
+        getReplica(R0).pauseProcess();
+        runFor(3 * SECOND);
+        getReplica(R0).resumeProcess();
+        runUntil(() ->
+                IntStream.rangeClosed(R1, R4).noneMatch(peer -> getReplica(peer).isSuspecting(R0)));
+        runFor(300 * MILLISECOND);
+        long skippedThrough = getAnnouncedThrough(R0);
+
+        // A sudden delay would cause new suspicions.
+        for (int step = 1; step <= 30; step++) {
+            cluster.setExtraDelayMicros(step * 5 * MILLISECOND);
+            runFor(25 * MILLISECOND);
+        }
+
+        assertThat(skippedThrough).isGreaterThan(cluster.getTime());
+        assertThat(getAnnouncedThrough(R0)).isEqualTo(skippedThrough);
+    }
+
+    private long getAnnouncedThrough(int replica) {
+        return Objects.requireNonNull(
+                        listSent(Heartbeat.class, replica).getLast().announcement())
+                .unused()
+                .through();
     }
 }

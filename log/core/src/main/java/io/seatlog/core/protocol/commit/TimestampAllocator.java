@@ -35,6 +35,8 @@ public final class TimestampAllocator {
 
     /** The highest timestamp that may have been used or announced. */
     private long lastTimestamp;
+    /** The last value of {@link #findBlockedThrough} after which timestamps were skipped. */
+    private long skippedBlockedThrough;
 
     /** The durable bound of the announced timestamps. */
     private long reservedThrough;
@@ -98,11 +100,15 @@ public final class TimestampAllocator {
         skipTimestamps(clock.getClusterMicros() + delayMicros + Timeouts.MIN_ABSTENTION_LEAD);
     }
 
-    /** After a long silence, the abstentions that are still in transit reach up to a round trip further than the known ones. */
+    /**
+     * After a long silence, the abstentions that are still in transit reach up to a round trip further than the known ones. A
+     * slow peer that comes into contact later lengthens the round trip, but shows no further abstention.
+     */
     public void skipAfterAbstention() {
         long blockedThrough = findBlockedThrough();
         long leadMicros = blockedThrough - clock.getClusterMicros();
-        if (leadMicros > 0) {
+        if (leadMicros > 0 && blockedThrough > skippedBlockedThrough) {
+            skippedBlockedThrough = blockedThrough;
             skipTimestamps(blockedThrough + Math.min(leadMicros, detector.getRoundTripMicros()));
         }
     }
