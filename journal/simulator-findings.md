@@ -206,3 +206,31 @@ Seed 45028941 failed `CLUSTER_TIME`, with seven replicas. One had had no majorit
 It took a peer's established time only up to the stored time, as designed, and was thus 1.85 s behind, where the checker allows 1.38. [The rule has changed since](slow-clock-sets-running-time-back.md).
 
 A seed with both options takes about 0.5 s of one core. Its profile is flat: 30% is the core's timers, and no method has over 2%, so the simulator was not optimized.
+
+### Those failures, traced later
+
+The five seeds that had failed `PROGRESS` have other schedules today and pass, which shows nothing. The two untraced ones were replayed on 0.5.0, without `--catalog`:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 45046346 | A member stayed 2 s behind the others, and before the stored time. | [Fixed](running-time-stays-before-stored-time.md). |
+| 45045032 | Of the quorum's four clocks, two were 53 minutes slow and one 7 minutes fast. Cluster time followed the fast one 3 s after the restart, and the probe was refused until 4.6 s. | None. Most clocks were wrong at a start, which is outside the fault model. |
+
+## The sweeps of 0.6.0
+
+| Options | First seed | Seeds | Failures |
+|---|---|---|---|
+| `--catalog --epochs` | 60,000,001 | 15,000 | 0 |
+| `--epochs` | 61,000,001 | 18,000 | 0 |
+| `--catalog` | 62,000,001 | 6,000 | 0 |
+| None | 63,000,001 | 9,000 | 0 |
+| None, and only seeds with steps to wrong clocks, on 3792968e | 64,000,001 | 3,500 | 0 |
+
+The first four ran on e65c568a and two later builds, up to 3792968e. **None has the later changes to admission, the links and the replay of long logs.** A regression seed
+[failed](slow-peer-moves-timestamps-ahead.md) after those. Seeds with `--epochs` have no wrong clocks.
+
+Three checks that had been loosened stay as they are. They were reviewed, not run in their strict form:
+
+- The simulated operator waits until f+1 members have started an epoch, as `EpochAdmin` does. Acting earlier would test another procedure.
+- `StoreCredit` allows votes that a quorum needs, and `FullLaggardSimulationTest` fails [without that](store-limit-check-kept-exemptions.md).
+- `Simulation.scaleTimeout` lengthens the deadline only for round trips above 250 ms, which the promise excludes. The 5 s for an answer are not scaled.
