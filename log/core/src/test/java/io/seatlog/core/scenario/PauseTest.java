@@ -63,7 +63,7 @@ class PauseTest extends Scenario {
 
         // A sudden delay would cause new suspicions.
         for (int step = 1; step <= 30; step++) {
-            cluster.setExtraDelayMicros(step * 5 * MILLISECOND);
+            cluster.setExtraDelayMicros(5 * MILLISECOND * step);
             runFor(25 * MILLISECOND);
         }
 
