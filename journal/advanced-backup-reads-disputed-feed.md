@@ -1,6 +1,6 @@
 # `advance-backup` read the feed of a disputed replica
 
-**Found by** a developer (a model), by reading. After a flipped bit, a replica's feed can have a change that the others refused, and the advanced backup then had it too.
+**Found by** a developer (a model), by reading. After a wrong computation, a replica's feed can have a change that the others refused, and the advanced backup then had it too.
 
 **Cause.** The tool checked for the marker of a divergence, but not for [that of a dispute](disputed-results-stay-in-feed.md), which lies beside the feed's directory.
 
@@ -8,4 +8,4 @@
 
 **Limit.** `backup-feed` can copy a wrong change in the second before a dispute starts, like any consumer. The manual says to start a new archive after a divergence.
 
-**Test.** `FeedArchiveTest.directoryOfAReplicaIsNotReadDuringADispute`. The simulator runs no tools.
+**Tests.** `FeedArchiveTest.directoryOfAReplicaIsNotReadDuringADispute`, and `DivergedReplicaTest` with three replicas. The simulator runs no tools.

@@ -109,6 +109,44 @@ class DivergedReplicaTest {
         }
     }
 
+    @Test
+    void resultsOfADisputedReplicaReachNoAdvancedBackup() throws Exception {
+        Path backup = directory.resolve("base.backup");
+        Path archive = directory.resolve("archive");
+        Path advanced = directory.resolve("advanced.backup");
+        try (var cluster = new InProcessCluster(directory, SEAT_COUNT, 1, "sydney", "tokyo", "frankfurt")) {
+            cluster.client.hold(42, Duration.ofHours(1), 0).join();
+            CliResult.runCommand("backup", backup, "--config", directory);
+            waitForText(cluster, "/metrics", "\nseatlog_snapshots_saved_total 1");
+            cluster.stopReplica(0);
+            sellSeatInSnapshot(directory.resolve("sydney"), 5, 99);
+            cluster.startReplica(0);
+            waitForText(cluster, "/health/ready", "SERVING");
+            cluster.stopReplica(2);
+            var _ = cluster.client.refund(99, 5);
+            while (!Files.exists(directory.resolve("sydney/feed-disputed"))) {
+                Thread.sleep(50);
+            }
+
+            assertThat(CliResult.runCommand("backup-feed", archive, "--config", directory, "--timeout", "2s")
+                            .exitCode())
+                    .isNotZero();
+            assertThat(CliResult.runCommand(
+                                    "advance-backup", backup, advanced, "--feed", directory.resolve("sydney/feed"))
+                            .errors())
+                    .contains("are disputed");
+
+            cluster.startReplica(2);
+            waitForText(cluster, "/health/ready", "DIVERGED");
+            cluster.client.purchase(42, 0).join();
+            CliResult archived = CliResult.runCommand("backup-feed", archive, "--config", directory);
+            assertThat(archived.exitCode()).as(archived.errors()).isZero();
+        }
+        CliResult.runCommand("advance-backup", backup, advanced, "--feed", archive);
+        assertThat(CliResult.runCommand("export-backup", advanced).output())
+                .isEqualTo("seat,state,owner,expires_at_ms\n0,SOLD,42,\n");
+    }
+
     /** The check values are correct, as after a wrong computation. */
     private static void sellSeatInSnapshot(Path dataDirectory, int seat, long owner) {
         try (var disk = new FileDisk(dataDirectory)) {
