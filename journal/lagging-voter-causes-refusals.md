@@ -33,6 +33,8 @@ Three that restarted together also took each other for needed, so a returning re
 Now none were from the laggards' first votes, in two runs, while they were up to 27 s behind. But on these shared cores they needed over 10 s for their backlogs.
 They had also not begun to vote at the second kill, so those runs lacked a quorum for 3 and 7 s, and answers took 5.8 and 9.5 s. Why they started later was not traced.
 
+One run of `change-members` on those 10 cores refused nothing, and its slowest answer took 1.8 s, where the scenario allows 1.5. The kill just after a promotion with a large catalog was not repeated.
+
 **Cost.** While a replica is down, up to f others can fall behind by three quarters of their stores, and refuse their own clients meanwhile. If the cluster then loses more than f in all, those retries wait for that backlog.
 Executors that stay slower than the load still cause refusals once their stores are that full: every quorum needs one of them.
 

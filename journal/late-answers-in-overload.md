@@ -40,7 +40,9 @@ as fast as calls arrived. The profile is flat and lies in Netty. With the [compi
 
 **Failed fix.** A GOAWAY frame after 100 refusals passes that test, but only because Netty treats the DATA frame of a later call as a connection
 error. That also fails the admitted calls, which can execute. A correct version has to drop such frames before Netty decodes them, and would not help 10,000
-connections with a few calls each.
+connections with a few calls each. gRPC also repeats the calls that a GOAWAY rejects, on a new connection. Where calls arrive faster than a replica can read them, only the callers can bound the wait.
+
+For 0.6.0, one run of the command above on 10 shared cores took at most 4.1 s, with no unknown outcome. Nothing was changed for it.
 
 ## 3,000,000 commands/s on 8 cores, with a crash
 
