@@ -44,6 +44,9 @@ All but the second apply only while every quorum has syncs over 100 ms. An execu
 
 In these overloads, the executors are now 60 to 69% busy, instead of 50 to 55%. Without the longer wait, 0.9% of the first column were refused.
 
-**Cost.** One more reading of the clock per step of the executor. With slow syncs, a retry can wait for the window. None of this ran on processes.
+A reviewer (a model) then saw 10% refusals in one run on processes, with a burst after 25 s of light load. The likely cause: 2 s of work then consisted of tiny steps, whose time is mostly fixed cost.
+The average now covers 2 s of elapsed time instead (`ExecutorRateMeterTest`).
+
+**Cost.** One more reading of the clock per step of the executor. With slow syncs, a retry can wait for the window. The table is simulated.
 
 **Tests.** `SlowDiskBurstTest`, whose first and last case were expected to fail. The random runs have slow disks, but no limit on the executors.

@@ -8,7 +8,7 @@
 | The work of blocks and large carts, and the quota for reads | The same, by reading | The lookup, and twice the work or one more burst of the quota |
 | A full deduplication table, with a crash just before it: 4,100 unknown outcomes | Retries were admitted only in the state `SERVING` | They wait in admission, where the executor answers them from the table. The others may exceed its limit by 1/32, at half of the usual commands in flight |
 
-A second share of memory for retries was rejected: any caller can mark its commands, and the growth in flight could then exceed the heap. The table's margin and the commands in flight stay below the 1/8 that every replica already accepts.
+A second share of memory for retries was rejected: any caller can mark its commands, and the growth in flight could then exceed the heap. By arithmetic, the margin and the commands in flight add 3/32, below the 1/8 that every replica accepts. The test checks only 1/4, like the others on a table of 200 KB, which grows in coarse steps.
 
 **On processes,** the tester's two scripts then had slowest answers of 2.7 and 3.6 s, and no unknown outcome. An earlier run of the first, on cores that other work saturated, took 6.8 s.
 

@@ -2,8 +2,8 @@ package io.seatlog.replica.pipeline;
 
 /** Measures the commands that the executor takes per second of its work. Confined to the executor's thread. */
 final class ExecutorRateMeter {
-    /** The average covers about this much work, however long ago. */
-    private static final double MAX_WORK_MICROS = 2_000_000;
+    /** The time constant of the average. The steps of an earlier light load are mostly fixed cost, and must not outweigh a burst. */
+    private static final double AVERAGING_MICROS = 2_000_000;
 
     /** Keeps a few cheap commands from suggesting a high rate. */
     private static final double MIN_WORK_MICROS = 20_000;
@@ -19,10 +19,12 @@ final class ExecutorRateMeter {
     /** Returns the rate. */
     double recordProgress(long executedCommandCount, long stepStartMicros, long nowMicros) {
         long elapsedMicros = Math.max(0, nowMicros - Math.max(stepStartMicros, previousMicros));
+        double retainedShare = AVERAGING_MICROS / (AVERAGING_MICROS + (double) Math.max(0, nowMicros - previousMicros));
+        commandCount *= retainedShare;
+        workMicros *= retainedShare;
         if (executedCommandCount > previousCommandCount || elapsedMicros > MAX_IDLE_STEP_MICROS) {
-            double retainedShare = Math.min(1, MAX_WORK_MICROS / Math.max(1, workMicros));
-            commandCount = commandCount * retainedShare + (double) (executedCommandCount - previousCommandCount);
-            workMicros = workMicros * retainedShare + (double) elapsedMicros;
+            commandCount += (double) (executedCommandCount - previousCommandCount);
+            workMicros += (double) elapsedMicros;
         }
         previousCommandCount = executedCommandCount;
         previousMicros = nowMicros;
