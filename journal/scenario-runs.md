@@ -1,6 +1,41 @@
 # Runs of the scenarios
 
-Every run of `bench --scenario` in the last work on 0.5.0, each once. Every history was clean. The requirements are meant for 32 cores.
+Every run of `bench --scenario` in the last work on 0.5.0 and 0.6.0. Every history that was read was clean. The requirements are meant for 32 cores.
+
+## 0.6.0
+
+AMD EPYC with 32 virtual cores, one run at a time. At least three or four cores were always reported idle, also in the overloads. Steal is the mean of a run, start-up included.
+"With" names the fixes for [the RSS](rss-above-the-limit.md) and for [admission](late-refusals-in-overload.md) that were added to the commit.
+
+The results of ten runs on e65c568a were lost to an error in the script that collected them: the eight scenarios of 5aabc59d below, `change-members` and `kill-two`.
+
+| Scenario | Commit | Steal, % | Slowest answer, ms | Result |
+|---|---|---|---|---|
+| `pause`, `kill-during-recovery`, `clock-offset` | 5aabc59d | 0.7, 0.2, 0.4 | 412, 703, 321 | Passed |
+| `wipe`, `many-connections` | 5aabc59d | 0.5, 0.1 | 407, 547 | Passed |
+| `overload` | 5aabc59d | 3.3 | 6,634 | **Failed,** also with a refusal after 4,181 ms |
+| `non-reading-client`, `long-outage` | 5aabc59d | 0.1, 0.2 | 330, 562 | **Failed:** an RSS of 3,434 and 3,524 MiB |
+| `overload` | Release 0.5.0 | 0.1 | 2,443 | Passed |
+| `overload` | 7ed4e567 | 0.4 | 3,430 | **Failed:** a refusal after 2,515 ms |
+| `non-reading-client`, with memory tracking | 7ed4e567 | 1.1 | 349 | **Failed:** 3,375 MiB |
+| `long-outage` cut to 65 s of downtime, with memory tracking | 7ed4e567 | 0.1 | 452 | An RSS of 3,445 MiB |
+| `change-members` | 7ed4e567 | 0.3 | 958 | Passed |
+| `platform` for 40 s | 7ed4e567 | 0.8 | 418 | **Failed:** a p99 of 333 ms, against 220; no refusal |
+| `non-reading-client`, and the shortened `long-outage`, with memory tracking | 4beaf759 with the first margin | 1.3, 0.1 | 358, 518 | **Failed:** 3,085 and 3,106 MiB |
+| `platform` for 40 s | The same | 1.1 | 375 | **Failed:** a p99 of 281 ms; no refusal |
+| `overload` | The same | 0.2 | 3,251 | Passed |
+| `overload`, twice | Also with the first rule for admission | 4.6, 0.5 | 3,053, 3,741 | **Failed:** refusals after 2,516 and 2,680 ms |
+| `overload`, four times | 5c72c7b1 with the second and third rule | 0.1 to 0.5 | 1,915 to 2,537 | Passed |
+| `non-reading-client` | 5c72c7b1 with all but the last fix for the RSS | 0.5 | 343 | Passed, with 2,843 MiB |
+| `long-outage` | The same | 0.1 | 644 | **Failed:** 3,207 MiB |
+| `long-outage` | 87aa1314 with all fixes for the RSS, and the fourth rule | 4.5 | 528 | Passed, with 3,006 MiB |
+| `kill-two`, `recovery-storm-unbatched` | The same | 0.4, 13.4 | 588, 3,075 | Passed |
+| `overload` | The same | 13.6 | 4,672 | **Failed:** a refusal after 3,367 ms |
+| `recovery-storm-acknowledged` | The same | 4.3 | 3,128 | **Failed:** 926 of the dying replica's commands executed without a retry, against 1,000. Not traced |
+| `platform-kill-one` | The same | 5.1 | 2,313 | **Failed:** 5,242,302 refusals after the restart, and that replica did not serve by the end. The fourth rule may have prolonged them |
+| `overload`, twice | fc156668 with all fixes | 28.6, 18.3 | 4,310, 3,607 | **Failed:** refusals after 4,011 and 2,795 ms |
+
+The other scenarios, `soak` among them, and the promise check have no run in this series. A scenario takes about 50 s more than its load, so all of them need about two and a half hours.
 
 ## An idle machine, with the replicas of commit b21d1577
 

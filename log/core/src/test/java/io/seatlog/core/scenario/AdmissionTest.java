@@ -186,6 +186,25 @@ class AdmissionTest extends Scenario {
     }
 
     @ParameterizedTest
+    @CsvSource({"400, true", "900, false"})
+    void overloadIsAdmittedByEveryExecutorButAnOutlier(long slowMillis, boolean isThrottled) {
+        startCluster(new Settings().setAdmissionHeadroom(100).setAdmissionStep(10));
+        for (int peer = 1; peer < 5; peer++) {
+            long micros = (peer == 1 ? slowMillis : 100) * MILLISECOND;
+            getReplica(peer).runStep(core -> core.setDelays(new StageDelay(micros, micros).weightAsExecutor(), _ -> 0));
+        }
+        runFor(SECOND);
+
+        for (int step = 0; step < 30; step++) {
+            IntStream.range(0, 10).forEach(_ -> submitBatch(R0));
+            runFor(50 * MILLISECOND);
+        }
+
+        assertThat(getReplica(R0).getMetric(Metric.REFUSED_COMMANDS_TOTAL)).isPositive();
+        assertThat(getReplica(R0).getMetric(Metric.ADMISSION_RATE_LIMIT) < 10).isEqualTo(isThrottled);
+    }
+
+    @ParameterizedTest
     @CsvSource({"2, EXECUTED", "3, OVERLOADED"})
     void refusesOnlyIfEveryQuorumHasASaturatedLink(int slowLinkCount, Outcome expectedOutcome) {
         startCluster();

@@ -16,6 +16,7 @@ public final class Settings {
     private long snapshotIntervalMicros = 3_600_000_000L;
     private long retentionBytes = 1L << 30;
     private long maxStoreBytes = 1L << 30;
+    private int admissionStep = CoreConfig.DEFAULT_ADMISSION_STEP;
     private int admissionHeadroom = 100_000;
     private long maxDeduplicationBytes = 1L << 30;
     private long maxSavedTableBytes = Long.MAX_VALUE;
@@ -41,6 +42,11 @@ public final class Settings {
 
     public Settings setMaxBatchCommands(int count) {
         maxBatchCommands = count;
+        return this;
+    }
+
+    public Settings setAdmissionStep(int count) {
+        admissionStep = count;
         return this;
     }
 
@@ -112,7 +118,7 @@ public final class Settings {
                 new HeapBudget(retentionBytes, maxStoreBytes, Long.MAX_VALUE, maxDeduplicationBytes, maxResultBytes)
                         .withMaxSavedTableBytes(maxSavedTableBytes),
                 admissionHeadroom,
-                CoreConfig.DEFAULT_ADMISSION_STEP,
+                admissionStep,
                 filterBits);
         return config.withMembership(config.membership().withFirstClusterVersion(clusterVersion));
     }

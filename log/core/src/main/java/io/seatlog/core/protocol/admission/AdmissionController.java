@@ -27,6 +27,11 @@ public final class AdmissionController {
     /** Once commands are refused anyway, a longer queue would only add latency. */
     private static final long SHEDDING_QUEUE_MICROS = 250_000;
 
+    /** A queue of this much of the recent rate, and of these steps, shows a load far above the capacity. */
+    private static final double OVERLOAD_QUEUE_SECONDS = 1.5;
+
+    private static final long OVERLOAD_QUEUE_STEPS = 4;
+
     /** A peer hears nothing while a burst of both queues is in transit, and would abstain at the announcement deadline. */
     private static final long SATURATED_BURST_MICROS = Timeouts.ANNOUNCEMENT_DEADLINE / 4;
 
@@ -43,6 +48,7 @@ public final class AdmissionController {
     private final Proposer proposer;
     private final ClusterClock clock;
     private final RateLimit limit;
+    private final long minOverloadCommands;
     private final RetryWatcher retryWatcher;
     private final SustainedRate sustainedRate = new SustainedRate();
     private final SubmissionSplitter splitter = new SubmissionSplitter();
@@ -61,6 +67,7 @@ public final class AdmissionController {
 
     private long updatedAt;
     private boolean isShedding;
+    private boolean isOverloaded;
     private boolean isTableFull;
 
     public AdmissionController(
@@ -85,6 +92,7 @@ public final class AdmissionController {
         this.submissions = submissions;
         this.proposer = proposer;
         this.clock = clock;
+        minOverloadCommands = OVERLOAD_QUEUE_STEPS * config.admissionStep();
         limit = new RateLimit(config.admissionHeadroom());
         retryWatcher = new RetryWatcher(clock, outbox, counters);
     }
@@ -202,6 +210,11 @@ public final class AdmissionController {
         long now = clock.getMonotonicMicros();
         // A longer gap is a pause of this process, which says nothing about the load.
         long elapsedMicros = Math.min(now - updatedAt, Timeouts.IDLE_HEARTBEAT_INTERVAL);
+        // Refusals alone are no sign: after a stall near the capacity, the steeper limit would sustain them.
+        isOverloaded = newCommands.getCommandCount()
+                        > minOverloadCommands + OVERLOAD_QUEUE_SECONDS * getRecentRate(newCommands)
+                || (isOverloaded && now - limitedAt < Timeouts.MAX_QUEUE_DELAY);
+        load.setOverloaded(isOverloaded);
         load.updateEstimates(
                 Math.round(newCommands.getAverageRate() + retries.getAverageRate()),
                 proposer.getSyncWaitMicros(),

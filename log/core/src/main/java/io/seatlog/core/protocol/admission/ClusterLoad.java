@@ -23,6 +23,9 @@ public final class ClusterLoad {
     /** A replica whose delay is this many times a quorum's is faulty, and the others do not slow down for it. */
     private static final int OUTLIER_FACTOR = 4;
 
+    /** In an overload, a queue at an executor adds to the wait before admission. See journal/late-refusals-in-overload.md. */
+    private static final int OVERLOADED_EXECUTOR_DIVISOR = 2;
+
     /** The weight of an executor that is too far behind to serve. */
     private static final long MIN_LAGGARD_MICROS = Timeouts.MAX_QUEUE_DELAY / 4;
 
@@ -46,6 +49,7 @@ public final class ClusterLoad {
     private IntToLongFunction linkDelayMicros = _ -> 0;
     private double executorRate;
     private long ownRate;
+    private boolean isOverloaded;
     private long totalRate;
     private long quorumDelayMicros;
     private long neededExecutorMicros;
@@ -98,6 +102,11 @@ public final class ClusterLoad {
         return executorRate;
     }
 
+    /** While the load is far above what is admitted, a hedge finds no faster replica, so every executor but an outlier counts. */
+    void setOverloaded(boolean isOverloaded) {
+        this.isOverloaded = isOverloaded;
+    }
+
     public long getOwnDelayMicros() {
         return ownDelay.totalMicros();
     }
@@ -138,7 +147,9 @@ public final class ClusterLoad {
 
     /** Returns the part of {@link #getQueueingMicros} that awaits an own command, which needs no peer's executor. */
     long getOwnCommandDelayMicros() {
-        return Math.clamp(ownDelay.queueingMicros(), Math.min(weightedMicros, queueingMicros), queueingMicros);
+        return isOverloaded
+                ? queueingMicros
+                : Math.clamp(ownDelay.queueingMicros(), Math.min(weightedMicros, queueingMicros), queueingMicros);
     }
 
     /** Whether the only long delay is at the executor of a peer that votes in time, but is too far behind to serve. */
@@ -199,6 +210,12 @@ public final class ClusterLoad {
                     || (delay.keepWeightedPart().totalMicros() < outlierMicros && !delay.isAtExecutor())) {
                 longest = longest.takeMaximum(delay.keepWeightedPart());
                 laggardMicros = Math.max(laggardMicros, delay.isAtExecutor() ? delay.weightedMicros() : 0);
+            }
+            if (isOverloaded && delay.isAtExecutor() && delay.totalMicros() < getOutlierMicros()) {
+                longest = longest.takeMaximum(new StageDelay(
+                        delay.totalMicros(),
+                        delay.queueingMicros(),
+                        delay.queueingMicros() / OVERLOADED_EXECUTOR_DIVISOR));
             }
         }
         if (hasQueueToEveryQuorum()) {

@@ -5,7 +5,9 @@
  * not depend on its size. Every link counts as long as each quorum with this replica has a peer that lacks overdue
  * decisions, and for 1 s after the links to every quorum were above the target. An executor's delay counts a
  * quarter, except in a recovery storm. The f slowest executors of the replicas that are up count only by the part of
- * their backlog that exceeds three quarters of the instance store, and only if every quorum has such a replica.
+ * their backlog that exceeds three quarters of the instance store, and only if every quorum has such a replica. Once
+ * 160,000 commands more than 1.5 s of the recent rate wait, every executor but an outlier counts by half, until nothing
+ * has waited for 1 s.
  *
  * <ul>
  *   <li>The recent rate is the queue's average over 1 s. For new commands it is at least the mean of the replicas, and
