@@ -159,6 +159,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Commands succeeded against another cluster](commands-reach-another-cluster.md)
 - [`configure` accepted hosts that no client can use](configure-accepts-unusable-hosts.md)
 - [A backlog of multi-seat commands exhausts the heap at every start](conflict-index-exhausts-heap.md)
+- [A conflicting request ID waited for its own instance](conflict-waits-for-its-instance.md)
 - [The pid files of a copied cluster directory named the original's processes](copied-pid-file.md)
 - [Correct clocks, and nothing executes](correct-clocks-and-nothing-executes.md)
 - [Two degraded replicas made the healthy ones refuse commands](degraded-minority-causes-refusals.md)
@@ -175,10 +176,12 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Commands exited with 0 although their output was lost](exit-code-without-output.md)
 - [Expiry notices came early, or never](expiry-notices-early-or-missing.md)
 - [The export for `import` cannot be imported](export-cannot-be-imported.md)
+- [The export marked the wrong cart as transferred](export-marks-wrong-cart-as-transferred.md)
 - [`export-snapshot` cannot read a read-only directory](export-needs-write-access.md)
 - [`export-snapshot` overstated what a lost disk holds](export-overstates-lost-disk.md)
 - [A replica that had a fast clock under 0.3.0 stays CATCHING_UP](fast-clock-before-upgrade-blocks-replica.md)
 - [Late outcomes beside a faulty minority](faulty-minority.md)
+- [A replica logged gRPC's "Panic!" when it adopted the cluster version](feed-connects-after-close.md)
 - [Feed consumers lost commands that replicas still had](feed-consumers-lose-retained-commands.md)
 - [Copies of the feed are counted without evidence](feed-copies-without-evidence.md)
 - [`watch` gave up while three replicas served](feed-gives-up-on-serving-cluster.md)
@@ -202,6 +205,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [The hedge window took delay and jitter for transfer time](hedge-window-jitter.md)
 - [One retransmission paused a hedge window for up to 5 s](hedge-window-retransmission.md)
 - [The Java client guessed whose link was slow](hedge-window.md)
+- [Hedges starve large responses in Node.js and Python](hedges-starve-large-responses.md)
 - [Hedges made a seat map fail on a slow downlink](hedges-starve-seat-map.md)
 - [Node.js and Python clients stalled or crashed](http-clients-stall-or-crash.md)
 - [HTTP requests with unusual but valid forms](http-conformance.md)
@@ -212,10 +216,12 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [`init` on an emptied directory sold a seat twice](init-forgets-votes.md)
 - [An interrupted `backup` left its `.partial` file](interrupted-backup-leaves-file.md)
 - [An interrupted restore served the state of another cluster](interrupted-restore-serves-another-backup.md)
+- [A Java read takes some replicas' lack of history for the cluster's](java-read-gives-up-on-one-replica.md)
 - [Jitter starts relaying on a healthy link](jitter-starts-relaying.md)
 - [Killing one replica during the warm-up stopped all of `cluster`](kill-during-warm-up-stops-cluster.md)
 - [A laggard could hold four copies of its state](laggard-holds-four-states.md)
 - [A quorum with a lagging executor throttles retries](lagging-quorum-throttles-retries.md)
+- [A voter's backlog caused refusals](lagging-voter-causes-refusals.md)
 - [A large rank travels as one message](large-rank-exceeds-timeout.md)
 - [Late answers just after a start](late-answers-after-a-start.md)
 - [Two laggards doubled each other's backlog](laggards-exchange-backlogs.md)
@@ -244,21 +250,28 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [The client and the log gave an application two Netty versions](mixed-netty-versions.md)
 - [A jump of a monotonic clock expires holds early](monotonic-jump-expires-holds-early.md)
 - [Native helpers, and threads that died silently](native-helpers-and-thread-failures.md)
+- [Waits that remain, and why](necessary-waits.md)
+- [A new archive of the feed has a permanent gap](new-archive-has-a-permanent-gap.md)
+- [A newcomer with a small heap stopped the sales](newcomer-with-small-heap.md)
 - [The Node.js example failed with TLS to an IP address](node-example-tls-to-ip-address.md)
 - [`backup --data-dir` invents sales](offline-backup-invents-sales.md)
 - [An offline backup lacked commands before its printed time](offline-backup-overstates-its-time.md)
+- [The offline backup refused intact directories](offline-backup-reports-false-fork.md)
 - [The offline tools cannot read a state that the replica held](offline-tools-lack-heap.md)
 - [A dead machine that booted again displaced its replacement](old-machine-displaces-replacement.md)
 - [One-way links carry nothing after a restart](one-way-links-after-restart.md)
 - [An outage or a burst stops the cluster on links of finite bandwidth](outage-stops-cluster-on-slow-links.md)
+- [An owner query wakes a thread for each segment](owner-query-wakes-a-thread-per-segment.md)
 - [A paused replica extended its limit for slow syncs that had ended](paused-replica-extends-limit.md)
 - [A jump of one peer's clocks lengthens holds](peer-clock-jump-lengthens-holds.md)
 - [The client of 0.3.0 reported "invalid" for a purchase that executed](previous-client-reports-invalid-for-executed-purchase.md)
 - [The promise check hung in its feed decoder](promise-check-hangs-in-feed-decoder.md)
 - [The promise check's model of a hold's expiry](promise-check-hold-expiry.md)
+- [The proxies keep connections to a failed replica](proxies-keep-connections-to-failed-replica.md)
 - [HAProxy never used a distant replica, and nginx's cache skipped the origin check](proxies-miss-distant-replica-and-origin.md)
 - [Ownership queries made readers stale, and a hung disk silenced the feed](queries-starve-replication.md)
 - [A rank was presented as a time](rank-presented-as-time.md)
+- [Reads filled the deduplication table](reads-fill-the-table.md)
 - [A rejected start overwrote the pid file](rejected-start-overwrites-pid.md)
 - [Rejoins ended healthy embedded replicas](rejoin-exhausts-embedded-heap.md)
 - [A rejoin waits for a peer's extended limit](rejoin-waits-for-extended-limit.md)
@@ -266,6 +279,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [A retry with reordered seats](reordered-retry.md)
 - [Repeated member commands misreported the epoch](repeated-member-commands.md)
 - [The replay of a long log could move the stored time ahead](replay-moves-stored-time-ahead.md)
+- [A replay failed on a reordered change at the edge of the retry window](replay-of-reordered-change-at-retry-edge.md)
 - [A restarting majority misses the running replicas](restart-misses-running-replicas.md)
 - [`advance-backup` takes damage for the end of the feed](restore-takes-damage-for-the-end.md)
 - [A copy restored over a directory sold a seat twice](restored-copy-sells-seat-twice.md)
@@ -280,13 +294,16 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [`rewind-backup` opens a scheduled event](rewind-opens-scheduled-event.md)
 - [After `rewind-backup`, the deduplication table stayed full for the whole lead](rewound-table-never-shrinks.md)
 - [Runbooks that failed as written](runbooks-failed-as-written.md)
+- [A running time stays before the stored time](running-time-stays-before-stored-time.md)
 - [Three scenarios did not check the 5 s promise](scenarios-without-answer-bounds.md)
 - [A laggard got another laggard's stale snapshot](shared-snapshot-is-stale.md)
 - [A refused unary call skipped the token check](shed-call-skips-token-check.md)
 - [The Java client refused its backlog after a short outage](short-outage-refuses-backlog.md)
 - [SIGTERM during a start gave exit code 143](sigterm-during-start.md)
 - [Simultaneous snapshots expired a current feed cursor](simultaneous-snapshots-expire-cursor.md)
+- [A slow clock sets a running time back to the stored time](slow-clock-sets-running-time-back.md)
 - [One slow clock shortens holds](slow-clock-shortens-holds.md)
+- [A slow disk delayed hot seats while another replica was down](slow-disk-beside-a-down-replica.md)
 - [Slow disks stop a nearly idle cluster](slow-disks-stop-idle-cluster.md)
 - [SlowLaggardTest failed on an idle machine](slow-laggard-test-had-no-transfer.md)
 - [In an overload, the Java client left commands on a slow link](slow-link-in-overload.md)
@@ -295,29 +312,35 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [A burst of small holds exhausted every heap](small-holds-index-expired-carts.md)
 - [A snapshot overwrote a replica with wrong results](snapshot-overwrites-wrong-replica.md)
 - [A stale backoff delays the unanimous ballot](stale-backoff-delays-unanimous-ballot.md)
+- [After a restart, `backup --allow-stale` lacks the last commands](stale-backup-lacks-last-commands.md)
 - [After a restart, `backup --allow-stale` omits up to 10 s of sales](stale-backup-stops-at-crash-of-peer.md)
 - [A stale manifest overwrote the current one](stale-manifest-overwrites-current-copy.md)
 - [A stale marker survived the upgrade, and a seat was sold twice](stale-marker-survives-upgrade.md)
 - [A stale position marker validated an old copy](stale-marker-validates-old-copy.md)
 - [Stale reads understated their age](stale-read-understates-age.md)
 - [The TCP carrier stayed down after a repair](stalled-tcp-connections.md)
+- [After a power loss, all replicas waited for one long log](start-waits-for-long-log.md)
 - [A replica that starts with a slow clock stays behind](start-with-slow-clock-stays-behind.md)
 - [Starting replicas execute by their wall clocks](starting-replicas-execute-by-wall-clocks.md)
 - [`status` and the log named a wrong cause or state](status-names-wrong-cause.md)
+- [`status` named the wrong member of a cut link](status-names-wrong-member.md)
 - [Storage faults that caused a crash loop instead of a rejoin](storage-crash-loops.md)
 - [Storage errors repeated the path instead of the reason](storage-errors-lack-reason.md)
 - [A full laggard took another laggard's backlog in a recovery](store-exceeds-simulated-bound.md)
 - [The check of the instance store limit kept every exemption](store-limit-check-kept-exemptions.md)
 - [The recovery storm often had fewer than 50,000 commands](storm-size-varies.md)
+- [Three mismatches between interfaces](three-mismatches-between-interfaces.md)
 - [Tools ignore `SEATLOG_TOKEN`, or need more than their scope](tools-need-more-than-their-scope.md)
 - [Bursts of unary calls closed the connection, or delayed other callers](unary-burst-closes-connection.md)
 - [One cheap request stalled every replica](unbounded-work.md)
 - [HTTP retries could not use a full laggard's reserve](unmarked-retries-miss-the-reserve.md)
 - [One failed read or write disables a feed](unreadable-feed-files.md)
+- [Memory limits refused retries that may have executed](unresolved-retries-are-refused.md)
 - [The feed evicts changes that no disk has](unwritten-changes-are-evicted.md)
 - [The upgrade steps expire the cursor of an idle `watch`](upgrade-expires-idle-cursor.md)
 - [The upgrade moves cluster time ahead](upgrade-moves-cluster-time-ahead.md)
 - [Used timestamps are far ahead of cluster time](used-timestamps-ahead-of-cluster-time.md)
+- [`--version 2` skips a command, with exit code 0](version-option-skips-the-command.md)
 - [The warm-up exhausted a small heap](warm-up-exhausts-heap.md)
 - [The warm-up filled the disk and deleted a user's directory](warm-up-fills-disk.md)
 - [`watch` could not fail over within a short timeout](watch-cannot-fail-over-in-short-timeout.md)
