@@ -35,5 +35,6 @@ and an empty voter called the retry of an executed exchange invalid. While it kn
 A reader learns the epoch by polling, so it still applied the old rule, and the old capacity, for 500 ms after the change, or after it had caught up.
 My first guess was that it must forward the caller's scopes. A lease is enough, and also covers the capacity: a reader counts as current for 2 s from a query that a current voter has answered.
 `upgrade finalize` and `capacity` wait that long before they exit with 0. `ReaderClockTest.currentStateProvesNoEpochWithoutARecentConfirmation` shows it.
+A third tester (a model) read that a retry with the other restriction kept its false `REQUEST_ID_CONFLICT` if the lookup of its first result timed out. The lookup now also reports true conflicts, and without its answer the outcome is unknown.
 
 **Tests.** `PartialExchangeTest`, `ExchangeScopeTest`, `ExchangeRetriesTest`, `CatalogCommandsTest`, and the tutorial.

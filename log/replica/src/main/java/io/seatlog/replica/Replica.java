@@ -233,7 +233,7 @@ public final class Replica implements CommandLog, AutoCloseable {
     }
 
     /**
-     * Returns the first results of those commands that have executed here, without proposing any. It finds none unless this replica
+     * Returns the first results of those commands that have executed here, or their conflicts, without proposing any. It finds none unless this replica
      * serves, and its executor answers within a second.
      */
     public CompletableFuture<Results> findResults(Batch commands) {

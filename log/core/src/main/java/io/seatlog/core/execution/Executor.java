@@ -176,7 +176,8 @@ public final class Executor {
             case ExecutorInput.RetriesDequeued(long firstSequence) -> firstQueuedSequence = firstSequence;
             case ExecutorInput.FindResults find ->
                 find.listener()
-                        .accept(applier.findDuplicates(new OrderedBatch(find.commands(), find.timestamp(), null))
+                        .accept(applier.findDuplicatesAndConflicts(
+                                        new OrderedBatch(find.commands(), find.timestamp(), null))
                                 .results());
             case ExecutorInput.StartCapture(CapturePlan plan) -> startCapture(plan);
             case ExecutorInput.ShareTable _ -> {

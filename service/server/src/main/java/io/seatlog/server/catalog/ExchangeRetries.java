@@ -13,6 +13,7 @@ import io.seatlog.command.Command;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.ResultsBuilder;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +30,7 @@ public final class ExchangeRetries implements Consumer<Results> {
     private final Function<Batch, CompletableFuture<Results>> findResults;
     private final Consumer<Results> listener;
 
-    /** @param findResults looks up first results, and proposes nothing */
+    /** @param findResults looks up first results and conflicts, and proposes nothing */
     public ExchangeRetries(
             Batch commands, Function<Batch, CompletableFuture<Results>> findResults, Consumer<Results> listener) {
         this.commands = commands;
@@ -71,7 +72,7 @@ public final class ExchangeRetries implements Consumer<Results> {
         }
         var _ = findResults
                 .apply(variants.build())
-                .thenAccept(found -> reportResults(replaceEntries(results, found.renumberCommands(entries))));
+                .thenAccept(found -> reportResults(replaceEntries(results, entries, found.renumberCommands(entries))));
     }
 
     private static void addVariant(BatchBuilder variants, Command command) {
@@ -83,12 +84,17 @@ public final class ExchangeRetries implements Consumer<Results> {
                 command.getRequestIdHigh(), command.getRequestIdLow(), keys.getArray(), keys.getCount(), payload);
     }
 
-    /** @param found has entries of {@code results} as its command indexes */
-    private static Results replaceEntries(Results results, Results found) {
+    /** @param found has some of the sorted {@code entries} of {@code results} as its command indexes */
+    private static Results replaceEntries(Results results, int[] entries, Results found) {
         Map<Integer, Integer> replacements = new HashMap<>();
         IntStream.range(0, found.getCount()).forEach(entry -> replacements.put(found.getCommandIndex(entry), entry));
         var merged = new ResultsBuilder();
         for (int entry = 0; entry < results.getCount(); entry++) {
+            if (!replacements.containsKey(entry) && Arrays.binarySearch(entries, entry) >= 0) {
+                // The lookup has failed, so the conflict may be false.
+                merged.addEntry(results.getCommandIndex(entry), Outcome.OUTCOME_UNKNOWN);
+                continue;
+            }
             Results source = replacements.containsKey(entry) ? found : results;
             int sourceEntry = replacements.getOrDefault(entry, entry);
             source.readResult(sourceEntry, new ByteReader())

@@ -15,6 +15,7 @@ import io.seatlog.command.CommandLog;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
+import io.seatlog.command.ResultsBuilder;
 import io.seatlog.server.InProcessLog;
 import io.seatlog.server.access.Caller;
 import java.util.List;
@@ -55,6 +56,21 @@ class ExchangeRetriesTest {
         assertThat(IntStream.range(0, 3).mapToObj(results::getOutcome))
                 .containsExactly(Outcome.REQUEST_ID_CONFLICT, Outcome.REQUEST_ID_CONFLICT, Outcome.DUPLICATE);
         assertThat(results.countResultBytes()).isEqualTo(first.countResultBytes());
+    }
+
+    @Test
+    void conflictIsUnknownIfTheLookupFails() throws Exception {
+        applyBatch(createBatch(EXCHANGE));
+        Batch retry = createBatch(EXCHANGE.withKeepsSeatCount(true));
+        var answer = new CompletableFuture<Results>();
+
+        new ExchangeRetries(
+                        retry,
+                        _ -> CompletableFuture.completedFuture(new ResultsBuilder().buildResults()),
+                        answer::complete)
+                .accept(applyBatch(retry));
+
+        assertThat(answer.join().getOutcome(0)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
     }
 
     @Test
