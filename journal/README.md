@@ -137,7 +137,9 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [A replica's host or peer port could not change](address-cannot-change.md)
 - [Admitted load ends replicas with OutOfMemoryError](admitted-load-exhausts-heap.md)
 - [After `advance-backup`, the retry of a failed refund frees a sold seat](advanced-backup-executes-failed-request.md)
+- [An advanced backup lost a raised capacity](advanced-backup-loses-raised-capacity.md)
 - [`advance-backup --time` omits an earlier purchase](advanced-backup-omits-earlier-change.md)
+- [`advance-backup` read the feed of a disputed replica](advanced-backup-reads-disputed-feed.md)
 - [A backward step of the monotonic clock stopped a replica](backward-monotonic-step-stops-replica.md)
 - [Admission judged a batch by its first request ID](batch-judged-by-first-request.md)
 - [`bench --config` refused a directory](bench-refuses-config-directory.md)
@@ -240,6 +242,8 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [The 5 s promise on long routes](long-routes.md)
 - [A long snapshot transfer restarts at every stall](long-transfer-restarts.md)
 - [Routes stayed on lossy and slow links](lossy-forwarders.md)
+- [A longer route with loss throttled the peer links](lossy-reroute-throttles-links.md)
+- [A replica's feed without its last segment looked complete](lost-last-segment-is-taken-for-the-end.md)
 - [A restart with a smaller heap ran out of memory](lowered-heap.md)
 - [A starting replica reported an old seat map as fresh](map-staleness-before-cluster-time.md)
 - [Memory outside the heap budget](memory-outside-the-budget.md)
@@ -293,6 +297,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [A refund executes twice after `rewind-backup`](rewind-executes-request-twice.md)
 - [`rewind-backup` opens a scheduled event](rewind-opens-scheduled-event.md)
 - [After `rewind-backup`, the deduplication table stayed full for the whole lead](rewound-table-never-shrinks.md)
+- [An RSS above 3 GiB in `non-reading-client` and `long-outage`](rss-above-the-limit.md)
 - [Runbooks that failed as written](runbooks-failed-as-written.md)
 - [A running time stays before the stored time](running-time-stays-before-stored-time.md)
 - [Three scenarios did not check the 5 s promise](scenarios-without-answer-bounds.md)
@@ -309,6 +314,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [In an overload, the Java client left commands on a slow link](slow-link-in-overload.md)
 - [Very slow peer links stay congested after an overload (open)](slow-links-stay-congested.md)
 - [Two slow disks delay the three healthy replicas](slow-minority-delays-recovery.md)
+- [A slow peer moves a returning replica's timestamps ahead](slow-peer-moves-timestamps-ahead.md)
 - [A burst of small holds exhausted every heap](small-holds-index-expired-carts.md)
 - [A snapshot overwrote a replica with wrong results](snapshot-overwrites-wrong-replica.md)
 - [A stale backoff delays the unanimous ballot](stale-backoff-delays-unanimous-ballot.md)

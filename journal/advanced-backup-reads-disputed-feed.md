@@ -7,5 +7,6 @@
 **Fix.** It refuses both, at no cost. An operator who knows that the replica is correct can use a copy of the directory.
 
 **Limit.** `backup-feed` can copy a wrong change in the second before a dispute starts, like any consumer. The manual says to start a new archive after a divergence.
+That is open, with the expected failure `FeedArchiveTest.changeOfAReplicaThatLaterDivergesIsReplaced`. Not tried: copying only through the rank that a quorum has confirmed.
 
 **Tests.** `FeedArchiveTest.directoryOfAReplicaIsNotReadDuringADispute`, and `DivergedReplicaTest` with three replicas. The simulator runs no tools.

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica has the seconds 1 to 6, and its archive has them in two segments. */
 @Timeout(60)
@@ -194,6 +195,24 @@ class FeedArchiveTest {
         assertThat(update.missingRanges().asRanges()).isEmpty();
         assertThat(update.coverage().encloses(Range.openClosed(8 * SECOND, 9 * SECOND)))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/advanced-backup-reads-disputed-feed.md", withExceptions = AssertionError.class)
+    void changeOfAReplicaThatLaterDivergesIsReplaced() throws Exception {
+        long wrongId = 123_456;
+        TestCommands.executeCommands(
+                replica.feed, 7 * SECOND - 1, List.of(TestCommands.TestCommand.createSuccessful(wrongId, new long[] {1
+                })));
+        replica.writeSeconds(7, 7);
+        updateArchive();
+        replica.close();
+        replica = new TestFeed(directory.resolve("correct-feed"));
+        replica.writeSeconds(1, 8);
+
+        updateArchive();
+
+        assertThat(readAllIds(archive)).doesNotContain(wrongId);
     }
 
     @Test
