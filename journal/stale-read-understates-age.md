@@ -42,3 +42,9 @@ So it gains nothing while the queue arrives no faster than it was sent. A log of
 margin now has `no-cache`. nginx cannot compute an age, so the shipped configuration adds the upper bound `Age: 2` to hits, and passes requests with `Seatlog-Min-Epoch` on.
 
 The simulator checks cluster time, but has no stale reads. Tests: `PresentTimeTest`, `ShortcutTest`, `ProxyConfigurationTest`.
+
+## A start with a slow clock
+
+**Found by** a tester (a model). A learner restarted with a clock that was 60 s slow, reached no voter, and showed a sold seat as free, with an age of 0. A voter in that state called its old feed current.
+Until the peers give the time, the present was the own wall clock. Only the voters' reads had a guard, by the state `STARTING`, which a learner does not report.
+`PresentTime` now treats that time like a pause of unknown length, which covers every read. Its test is `PresentTimeTest.slowClockUnderstatesNoAgeUntilThePeersGiveTheTime`.

@@ -62,6 +62,19 @@ class PresentTimeTest extends ClockScenario {
     }
 
     @Test
+    void slowClockUnderstatesNoAgeUntilThePeersGiveTheTime() {
+        cluster.addDropRule(packet -> packet.receiver() == R2);
+        getReplica(R2).clockOffsetMicros = -60 * SECOND;
+        restartReplicas(R2);
+        runFor(5 * SECOND);
+        assertThat(getPresentError()).isNotNegative();
+
+        cluster.clearDropRules();
+        runFor(5 * SECOND);
+        assertPresentStaysCorrect();
+    }
+
+    @Test
     void peersShowAPauseThatBothClocksOmit() {
         freezeReplica(10 * SECOND);
         runFor(SECOND);

@@ -238,7 +238,7 @@ public final class ClusterClock {
     }
 
     public PresentTime.Offsets getOffsets() {
-        return new PresentTime.Offsets(offset, confirmedWallLead, confirmedAt);
+        return new PresentTime.Offsets(offset, confirmedWallLead, confirmedAt, phase != Phase.UNSET);
     }
 
     /** Returns how far cluster time is ahead of the wall clocks of a majority; negative if it is behind them. */

@@ -10,19 +10,20 @@ import java.util.function.LongSupplier;
  * handle the messages that were queued during a pause. See journal/stale-read-understates-age.md.
  */
 public final class PresentTime {
-    /** Stands for the length of a pause that both clocks have omitted. Queued messages show only a lower bound of it. */
+    /** Stands for the length of a downtime, or of a pause that both clocks have omitted. Queued messages show only a lower bound of it. */
     private static final long UNKNOWN_PAUSE = TimeUnit.DAYS.toMicros(365);
 
     /**
      * @param clusterOffset cluster time minus the monotonic clock
      * @param wallLead the wall clock minus cluster time, without any gain that the peers have yet to explain
      * @param confirmedAt the latest monotonic time that a majority has echoed without being ahead of cluster time
+     * @param isSet false from a start until the peers have given the time. The own wall clock may be slow
      */
-    public record Offsets(long clusterOffset, long wallLead, long confirmedAt) {}
+    public record Offsets(long clusterOffset, long wallLead, long confirmedAt, boolean isSet) {}
 
     private final LongSupplier readMonotonicMicros;
     private final LongSupplier readWallMicros;
-    private volatile Offsets offsets = new Offsets(0, 0, Long.MIN_VALUE);
+    private volatile Offsets offsets = new Offsets(0, 0, Long.MIN_VALUE, false);
     private volatile long pauseDetectedAt = Long.MIN_VALUE;
 
     public PresentTime(LongSupplier readMonotonicMicros, LongSupplier readWallMicros) {
@@ -51,7 +52,7 @@ public final class PresentTime {
 
     public long readPresentMicros() {
         Offsets current = offsets;
-        return estimateMicros(current) + (pauseDetectedAt > current.confirmedAt ? UNKNOWN_PAUSE : 0);
+        return estimateMicros(current) + (!current.isSet || pauseDetectedAt > current.confirmedAt ? UNKNOWN_PAUSE : 0);
     }
 
     private long estimateMicros(Offsets current) {
