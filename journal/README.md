@@ -231,6 +231,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Two late commands that the cluster cannot recognize](late-commands-without-identity.md)
 - [Late heartbeats block a restarted replica](late-heartbeats-block-restart.md)
 - [Late progress after a restart with wrong clocks](late-progress-after-restart-with-wrong-clocks.md)
+- [Late refusals in the scenario `overload`](late-refusals-in-overload.md)
 - [The learners' epoch served again after growth](learners-epoch-revives.md)
 - [The time between an addition and its promotion](learners-mistaken-for-voters.md)
 - [Link reports expire on a chain](link-reports-expire-on-chains.md)

@@ -65,7 +65,8 @@ class PresentTimeTest extends ClockScenario {
     void slowClockUnderstatesNoAgeUntilThePeersGiveTheTime() {
         cluster.addDropRule(packet -> packet.receiver() == R2);
         getReplica(R2).clockOffsetMicros = -60 * SECOND;
-        restartReplicas(R2);
+        getReplica(R2).killProcess();
+        getReplica(R2).startProcess();
         runFor(5 * SECOND);
         assertThat(getPresentError()).isNotNegative();
 
