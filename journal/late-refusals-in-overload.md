@@ -14,9 +14,9 @@ At the onset, the backlog also stops admission for so long that retries wait the
 | A quarter, also from a queue of 1.5 s | 2,007; 1,946 | 0.2; 0.2 |
 | Half, at the same signs | 1,515; 1,631 | 0.1; 0.5 |
 | The same, with 40,000 more commands in that queue | 3,367 | 13.6 |
-| **Half, only from the long queue** | 4,011; 2,795 | 28.6; 18.3 |
+| **Half, only from the long queue** | 4,011; 2,795; 1,721 | 28.6; 18.3; 0.7 |
 
-**The last version has no run on an idle machine.** The steal is the mean of a whole run; during the last two overloads the host took about 21 and 9 of the 32 cores.
+The steal is the mean of a whole run; during the two overloads with the most, the host took about 21 and 9 of the 32 cores.
 
 **What failed.** With any refusal as the sign, or a queue of 40,000 more commands, long stalls of all executors became a lasting overload: 5 to 7% were refused in `OverloadSimulationTest`, which allows 2%.
 

@@ -34,6 +34,9 @@ The results of ten runs on e65c568a were lost to an error in the script that col
 | `recovery-storm-acknowledged` | The same | 4.3 | 3,128 | **Failed:** 926 of the dying replica's commands executed without a retry, against 1,000. Not traced |
 | `platform-kill-one` | The same | 5.1 | 2,313 | **Failed:** 5,242,302 refusals after the restart, and that replica did not serve by the end. The fourth rule may have prolonged them |
 | `overload`, twice | fc156668 with all fixes | 28.6, 18.3 | 4,310, 3,607 | **Failed:** refusals after 4,011 and 2,795 ms |
+| `overload`, `non-reading-client` | e829552b, which has all fixes | 0.7, 2.4 | 2,807, 336 | Passed, with a refusal after 1,721 ms, and with 2,809 MiB |
+| `slow-laggard`, `kill-one`, `partition` | e829552b | 0.1, 3.4, 0.4 | 479, 421, 850 | Passed |
+| `power-loss-all` | e829552b | 0.1 | 9,508, also without a quorum | Passed |
 
 The other scenarios, `soak` among them, and the promise check have no run in this series. A scenario takes about 50 s more than its load, so all of them need about two and a half hours.
 
