@@ -8,4 +8,6 @@
 
 **Fix.** Either is final once every endpoint that is not removed has answered with one of them, as in the feed and the other libraries. Otherwise the read is `UNAVAILABLE`, and names the answer.
 
-**Test.** `SeatClientTest.readIsOutOfRangeOnlyIfEveryReplicaLacksIt`.
+Such an answer does not count as an attempt, since there can be more endpoints than attempts. Another tester (a model) found that a read then hung if its last attempt was already open: that one neither failed the read nor had a successor.
+
+**Tests.** `SeatClientTest.readIsOutOfRangeOnlyIfEveryReplicaLacksIt` and `readContinuesIfAReplicaLacksItWhileTheLastAttemptIsOpen`.

@@ -81,6 +81,8 @@ final class SeatReader {
         private Status lastFailure = Status.UNAVAILABLE.withDescription("no replica is reachable");
         private long triedReplicas;
         private int attemptCount;
+        /** An attempt that began as the last one can then need a successor. */
+        private boolean hasUncountedAttempt;
         /** The replicas that lack the requested history or the service, as a read replica without a feed does. */
         private final BitSet lackingReplicas = new BitSet();
 
@@ -220,7 +222,7 @@ final class SeatReader {
                 // There can be more endpoints than attempts.
                 if (isLacking && !lackingReplicas.get(replicaIndex)) {
                     attemptCount--;
-                    mayHaveSuccessor |= openAttempts.isEmpty();
+                    hasUncountedAttempt = true;
                 }
                 lackingReplicas.set(replicaIndex, isLacking);
                 expiry = status.getCode() == Status.Code.OUT_OF_RANGE ? status : expiry;
@@ -235,7 +237,7 @@ final class SeatReader {
                 } else if ((!isLacking && PERMANENT_FAILURES.contains(status.getCode()))
                         || (attemptCount >= options.maxAttempts() && openAttempts.isEmpty())) {
                     failRead(lastFailure.asRuntimeException());
-                } else if (mayHaveSuccessor) {
+                } else if (mayHaveSuccessor || (hasUncountedAttempt && openAttempts.isEmpty())) {
                     mayHaveSuccessor = false;
                     scheduleAttempt(Math.max(1, attemptCount));
                 }

@@ -206,6 +206,24 @@ class SeatClientTest {
     }
 
     @Test
+    void readContinuesIfAReplicaLacksItWhileTheLastAttemptIsOpen() throws Exception {
+        var hedge = new CompletableFuture<Boolean>();
+        fixture.first.readScript = (seat, response) -> {
+            var unused = hedge.thenRun(() -> response.onError(io.grpc.Status.UNIMPLEMENTED.asException()));
+        };
+        fixture.second.readScript = (seat, response) -> {
+            hedge.complete(true);
+            CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
+                    .execute(() -> response.onError(io.grpc.Status.UNAVAILABLE.asException()));
+        };
+        fixture.third.readScript = fixture.second.readScript;
+        client = new SeatClient(fixture.createOptions().withMaxAttempts(2).withAttemptTimeout(Duration.ofMillis(100)));
+
+        assertThatThrownBy(() -> client.getSeat(9).get(20, TimeUnit.SECONDS))
+                .hasCauseInstanceOf(StatusRuntimeException.class);
+    }
+
+    @Test
     void receivesSeatMapWhoseTransferTakesLongerThanAttemptTimeout() throws Exception {
         try (var proxy = new ThrottledProxy(fixture.first.getEndpoint().port(), 100_000)) {
             client = new SeatClient(new ClientOptions(List.of(proxy.getEndpoint()))
