@@ -13,3 +13,31 @@ Independent testers (models) left these suspicions about the build d081118. Othe
 The others have their own entries: [unsynced directory entries](unsynced-directory-entries.md),
 [a restore after removing only the log](interrupted-restore-serves-another-backup.md), and
 [a snapshot that overwrites wrong results](snapshot-overwrites-wrong-replica.md) after a long absence or during a divergence.
+
+## Leads about 0.5.0
+
+Testers and a reviewer (models) left these. Most were true, and have entries with the bugs of their kind:
+
+| Lead | Entry |
+|---|---|
+| A reader's hedge answers `REQUEST_EXPIRED` to an attempt that executed | [Final answers](final-answer-beside-open-attempt.md) |
+| A retry in a full catalog gets no result; a second copy of all results; all due carts removed in one step | [The memory account](memory-account.md), [unbounded work](unbounded-work.md) |
+| A resumed import trusts a lagging replica's 404 | [Import](import-opens-events.md) |
+| A feed that failed to open counts as a copy; a learner copies the whole feed; a transient error counts as damage | [Copies](feed-copies-without-evidence.md), [unreadable files](unreadable-feed-files.md) |
+| An archive keeps a damaged page, or ignores the `diverged` marker | [Restore](restore-takes-damage-for-the-end.md) |
+| A late purchase yields a sale and a notice | [Notices](expiry-notices-early-or-missing.md) |
+| Threads that die silently; exit codes 2 and 143 | [Thread failures](native-helpers-and-thread-failures.md) |
+| No `CursorExpiredException` after a removal; HAProxy removes all replicas | [Clients](clients-miss-member-changes.md), [proxies](revoked-token-and-proxies.md) |
+| The numbers of events and cart slots | [Slot limits](catalog-slot-limits.md) |
+
+The rest:
+
+| Lead | Result |
+|---|---|
+| Events still differed between replicas 6 s after a load of wide carts | Seen, and harmless. With five processes and 37,000 commands on carts of 16 events, the held counts of 59 and 64 of 64 events differed while holds were expiring, since the replicas were read one after another. None differed after the last expiry, and the sold counts never did. |
+| With a retention of two days, 10 of 144 notices were missing once | Not reproduced, on 0.5.0 or now. 144 holds over three days got 144 notices, with a consumer that changed replicas every hour. The one known way, a history that starts too late, is now an error. |
+| A repair leaves damaged chunks that nobody has read | True by reading, as for any unread damage. Each read verifies its chunk, so the next start rejoins as after a damaged disk, and a peer gets no such chunk. |
+| A reader recognizes a request ID from the future by the voter's text | True, but `ReadReplicaTest` sends such an ID through a reader, and fails if the two texts differ. |
+| A failed write disables UDP segmentation until the link is opened again | True by reading. It costs CPU time only, and a peer's restart opens a new link. |
+| `awaitTermination` never returns if closing the log throws | `Replica.close` now completes it in a `finally` block. |
+| Removed members that were restarted twice once kept their ports closed for 10 s | Not tried. A removed member serves nothing. |

@@ -112,16 +112,11 @@ public final class CommandApplier {
     }
 
     /**
-     * Returns the results of the commands that will be duplicates whenever {@code batch} is applied, because the table
-     * already has their first results. Affects no outcome and no snapshot.
+     * Returns the results of the commands that will be duplicates or conflicts whenever {@code batch} is applied, because
+     * the table already has the first results of their IDs. Affects no outcome and no snapshot.
      */
-    public FoundDuplicates findDuplicates(OrderedBatch batch) {
-        return finder.findDuplicates(batch, table, /* includesConflicts= */ false);
-    }
-
-    /** Like {@link #findDuplicates}, but also returns the commands that will conflict with a first command of their ID. */
     public FoundDuplicates findDuplicatesAndConflicts(OrderedBatch batch) {
-        return finder.findDuplicates(batch, table, /* includesConflicts= */ true);
+        return finder.findDuplicates(batch, table);
     }
 
     /** See {@link StateMachine#onWatermarkAdvanced}. */

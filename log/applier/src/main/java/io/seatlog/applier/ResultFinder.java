@@ -16,7 +16,7 @@ final class ResultFinder {
         this.retryWindowMicros = retryWindowMicros;
     }
 
-    FoundDuplicates findDuplicates(OrderedBatch batch, DeduplicationTable table, boolean includesConflicts) {
+    FoundDuplicates findDuplicates(OrderedBatch batch, DeduplicationTable table) {
         table.verifyFields();
         commands.load(batch.batch());
         int[] commandIndexes = batch.listCommandIndexes();
@@ -34,7 +34,7 @@ final class ResultFinder {
         var duplicates = new ResultsBuilder();
         for (int lookup = 0; lookup < count; lookup++) {
             if (!lookups.isEmpty(lookup)) {
-                addIfDuplicate(lookup, commandIndexes[lookup], includesConflicts, duplicates);
+                addIfDuplicate(lookup, commandIndexes[lookup], duplicates);
             }
         }
         var found = new FoundDuplicates(duplicates.buildResults(), lookups.copyHashes());
@@ -42,7 +42,7 @@ final class ResultFinder {
         return found;
     }
 
-    private void addIfDuplicate(int lookup, int commandIndex, boolean includesConflicts, ResultsBuilder duplicates) {
+    private void addIfDuplicate(int lookup, int commandIndex, ResultsBuilder duplicates) {
         int position = lookups.findPosition(
                 lookup,
                 commands.getRequestIdHigh(commandIndex),
@@ -52,7 +52,7 @@ final class ResultFinder {
         long address = segment.getAddress(position);
         if (address != 0 && segment.arena.matchesCommand(address, commands, commandIndex)) {
             segment.arena.copyResult(address, duplicates.addEntry(commandIndex, Outcome.DUPLICATE));
-        } else if (address != 0 && includesConflicts) {
+        } else if (address != 0) {
             duplicates.addEntry(commandIndex, Outcome.REQUEST_ID_CONFLICT);
         }
     }

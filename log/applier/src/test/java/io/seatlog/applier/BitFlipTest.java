@@ -62,7 +62,7 @@ class BitFlipTest {
         List<Object> applyBatch(Batch batch, int step) {
             long nowMillis = START_MILLIS + step * STEP_MILLIS;
             var ordered = new OrderedBatch(batch, nowMillis * 1000, null);
-            applier.findDuplicates(ordered);
+            applier.findDuplicatesAndConflicts(ordered);
             List<Reply> replies = Reply.listReplies(applier.applyBatch(batch, nowMillis * 1000, null));
             applier.expireResults(nowMillis * 1000 - 1);
             return List.copyOf(replies);

@@ -77,12 +77,6 @@ class CommandApplierPropertyTest {
             }
 
             var orderedBatch = new OrderedBatch(Request.createBatch(batch), timestampMicros, selection);
-            assertThat(Reply.listReplies(applier.findDuplicates(orderedBatch).results()))
-                    .isEqualTo(expected.stream()
-                            .filter(reply -> reply.outcome() == Outcome.DUPLICATE
-                                    && executedIds.contains(
-                                            batch.get(reply.commandIndex()).id()))
-                            .toList());
             assertThat(Reply.listReplies(
                             applier.findDuplicatesAndConflicts(orderedBatch).results()))
                     .isEqualTo(expected.stream()

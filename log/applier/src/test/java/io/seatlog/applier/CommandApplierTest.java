@@ -120,9 +120,12 @@ class CommandApplierTest {
         assertThat(applyRequest(NOW_MICROS, REQUEST)).isEqualTo(REQUEST_ID_CONFLICT);
         restartFromSnapshot();
         var retries = new OrderedBatch(Request.createBatch(List.of(second, first)), NOW_MICROS, null);
-        assertThat(Reply.listReplies(applier.findDuplicates(retries).results()))
-                .hasSize(isFromEarlierRelease ? 2 : 1)
-                .endsWith(new Reply(1, DUPLICATE, "01000000"));
+        assertThat(Reply.listReplies(applier.findDuplicatesAndConflicts(retries).results()))
+                .containsExactly(
+                        isFromEarlierRelease
+                                ? new Reply(0, DUPLICATE, "01000000")
+                                : new Reply(0, REQUEST_ID_CONFLICT, ""),
+                        new Reply(1, DUPLICATE, "01000000"));
     }
 
     @Test
