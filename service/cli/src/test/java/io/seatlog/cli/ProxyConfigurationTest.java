@@ -157,6 +157,33 @@ class ProxyConfigurationTest {
         }
     }
 
+    /** A replica takes up to 1 s of the promised 2 s to reload its tokens. */
+    @Test
+    void nginxServesNoCachedMapHalfASecondAfterTheReplicaRejectsItsToken(@TempDir Path directory) throws Exception {
+        requirePrograms("nginx", "haproxy", "curl");
+        try (closer) {
+            startReplicas(directory);
+            List<ReplicaConfig> nginx = startProxies().subList(0, 1);
+            Files.writeString(directory.resolve("fan"), runCommand("token add fan --scopes read"));
+            waitForStatus(nginx, "fan", 200);
+            String read = formatCurl(
+                    nginx.getFirst(),
+                    "/v1/seat-map?seatCount=$1",
+                    "-o /dev/null -w '%{http_code}' --oauth2-bearer $(head -1 fan)");
+
+            // Each new seatCount misses the cache, and fills it until the replica rejects the token.
+            String status = runScript("""
+                    get_status() { %s; }
+                    until [ $(get_status 1) = 200 ]; do sleep 0.1; done
+                    sed -i '/^fan /d' security/tokens
+                    for ((count = 1; $(get_status $((count + 1))) == 200; count++)); do :; done
+                    sleep 0.5
+                    get_status $count""".formatted(read));
+
+            assertThat(status).isEqualTo("401");
+        }
+    }
+
     /** Follows docs/deployment.md and docs/membership.md. All machines share one security directory. */
     @Test
     @Timeout(400)
@@ -355,7 +382,7 @@ class ProxyConfigurationTest {
     private void checkMapCache(ReplicaConfig nginx) throws Exception {
         String path = "/v1/seat-map?seatCount=8";
         String read = formatCurl(nginx, path, AUTHORIZATION + " -I");
-        assertThat(runScript("for _ in {1..20}; do " + read + "; done")).contains("X-Cache: HIT", "Age: 2");
+        assertThat(runScript("for _ in {1..20}; do " + read + "; done")).contains("X-Cache: HIT", "Age: 1");
         assertThat(runScript(read + " >/dev/null; " + formatCurl(nginx, path, "-I")))
                 .startsWith("HTTP/1.1 401");
         for (String header : List.of("Sec-Fetch-Site: cross-site", "Origin: https://other.example")) {
