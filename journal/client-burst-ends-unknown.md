@@ -45,4 +45,5 @@ Stack samples showed 750 threads waiting for a replica's lock: each new owner fi
 
 The pool now relies on atomic operations of its collections, a refused connection fails all queued requests at once, and retries back off to 1.6 s.
 My first run without the lock passed only because the script's own start event had formed a convoy, which spread the load.
-`test_backs_off_while_an_outcome_is_unknown` shows the backoff; the convoy depends on timing, and has no test.
+`test_backs_off_while_an_outcome_is_unknown` shows the backoff. `test_call_waits_for_no_lock_of_its_client` makes a call while every lock of the client is held.
+It found one more lock on each call's path, that of the member list, which a call now skips if it is taken.

@@ -48,10 +48,15 @@ class MemberList:
 
     def query_if_due(self, headers: Mapping[str, str]) -> None:
         """Asks every endpoint in the background, since any one can be dead, cut off, a reader or a proxy."""
-        with self._lock:
+        # Every call gets here, so waiting for the lock would form a convoy. A later call repeats the check.
+        if not self._lock.acquire(blocking=False):
+            return
+        try:
             if time.monotonic() < self._query_at_s:
                 return
             self._query_at_s = time.monotonic() + _FIRST_QUERY_DELAY_S
+        finally:
+            self._lock.release()
         for source in self.replicas:
             on_result = functools.partial(self._handle_result, source)
             source.enqueue_request(HttpRequest("/v1/members", None, headers, _QUERY_INTERVAL_S, on_result))

@@ -281,5 +281,21 @@ class FailoverTest(unittest.TestCase):
         client = self.connect_client(create_script(404, is_marked=False, error="not found"), timeout_s=0.3)
         self.assertRaises(UnavailableError, client.find_cart, CartRef(cart_id=1, owner=1, events=[1]))
 
+    def test_call_waits_for_no_lock_of_its_client(self) -> None:
+        """Hundreds of threads would form a convoy at such a lock."""
+        endpoint = f"http://127.0.0.1:{self.start_replica(EXECUTE, []).server_port}"
+        locks = [threading.Lock() for _ in range(16)]
+        with (
+            mock.patch("threading.Lock", side_effect=locks),
+            mock.patch("seatlog._members._FIRST_QUERY_DELAY_S", 0),
+        ):
+            client = SeatlogClient([endpoint], timeout_s=20)
+        self.enterContext(client)
+
+        with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as held_locks:
+            for lock in locks:
+                held_locks.enter_context(lock)
+            self.assertEqual(pool.submit(hold_seat, client).result(timeout=30).status, "OK")
+
     def test_rejects_a_token_without_tls(self) -> None:
         self.assertRaisesRegex(ValueError, "expected https", SeatlogClient, ["http://seats.example"], token="secret")
