@@ -28,4 +28,5 @@ Only a GET keeps its request. The launcher sets `MALLOC_ARENA_MAX=2`.
 **Cost.** More collections at the reference load, whose p99 did not change. The peak of events and carts keeps its margin.
 The restarted replica still has about 850 MiB of anonymous memory for some seconds, so `long-outage` passes by only 66 MiB.
 
-**Tests.** `SoftHeapLimitTest.onlyTheGarbageOfAHighLoadWidensTheMargin`. Only the scenarios show the other two causes; the simulator has no heap, and CI cannot carry their load.
+**Tests.** `SoftHeapLimitTest.onlyTheGarbageOfAHighLoadWidensTheMargin`. `RequestRetentionTest` watches a request through a weak reference, and `LauncherTest` reads a replica's environment.
+Only the scenarios show the RSS itself; the simulator has no heap, and CI cannot carry their load.

@@ -144,6 +144,23 @@ class LauncherTest {
     }
 
     @Test
+    void replicaHasTwoMallocArenasUnlessTheOperatorSetsTheirNumber() throws Exception {
+        assertReplicaEnvironment("unset MALLOC_ARENA_MAX", "MALLOC_ARENA_MAX=2");
+        assertReplicaEnvironment("export MALLOC_ARENA_MAX=4", "MALLOC_ARENA_MAX=4");
+    }
+
+    private void assertReplicaEnvironment(String setupCommand, String expectedVariable) throws Exception {
+        Process server = startScript(setupCommand + "; " + SERVER + " 2>/dev/null");
+        waitUntilServing();
+
+        assertThat(Files.readString(Path.of("/proc/" + server.pid() + "/environ"))
+                        .split("\0", -1))
+                .filteredOn(variable -> variable.startsWith("MALLOC_ARENA_MAX="))
+                .containsExactly(expectedVariable);
+        assertThat(terminateProcess(server)).isZero();
+    }
+
+    @Test
     void replicaServesWithClosedStandardStreams() throws Exception {
         Process server = startScript(SERVER + " >&- 2>&-");
 
