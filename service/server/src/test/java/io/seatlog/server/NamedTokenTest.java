@@ -155,6 +155,27 @@ class NamedTokenTest {
                 .containsExactly("/health/ready");
     }
 
+    /** Both routes have one shortcut, but different scopes. */
+    @Test
+    void readOfAnEventDoesNotPermitItsMapOnThatConnection() throws Exception {
+        String event = """
+                {"requestId": "%s", "eventId": 78, "state": "OPEN",
+                 "sections": [{"kind": "SEATED", "capacity": 4, "rowLength": 2}]}""".formatted(FrontEndFixture.createRequestId());
+        replica.sendRequest("POST", "/v1/events", TOKENS.get(Scope.ADMIN), event);
+        String request = "GET %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n\r\n";
+        String token = TOKENS.get(Scope.CATALOG);
+
+        try (var client = new HttpTestClient(replica.self.httpPort(), replica.createSslContext())) {
+            while (client.sendRequest(request.formatted("/v1/events/78", token)).status() != 200) {
+                Thread.sleep(50);
+            }
+
+            assertThat(client.sendRequest(request.formatted("/v1/events/78/sections/0", token))
+                            .status())
+                    .isEqualTo(403);
+        }
+    }
+
     @Test
     void repeatedReadOfAMapNeedsTheScopeAndEndsWithTheRevocation() throws Exception {
         String event = """

@@ -178,7 +178,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         if (text != null
                 && shortcut != null
                 && (knownHeaders == null || !knownHeaders.isDeclinedBy(shortcut))
-                && caller.hasAccess(match.route().access())
+                && router.permitsShortcut(caller, shortcut)
                 && !HttpUtil.is100ContinueExpected(head)) {
             knownHeaders = KnownHeaders.parseRequest(
                     text,

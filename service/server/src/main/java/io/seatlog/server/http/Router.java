@@ -67,12 +67,16 @@ public final class Router {
     private final List<Template> templates = new ArrayList<>();
     private final Map<Integer, List<Template>> templatesBySegmentCount;
 
+    private final List<Route> routesWithShortcut;
+
     private final EpochCheck epochCheck;
     private final int maxBodyBytes;
 
     public Router(List<Route> routes, EpochCheck epochCheck) {
         this.epochCheck = epochCheck;
         maxBodyBytes = routes.stream().mapToInt(Route::maxBodyBytes).max().orElse(0);
+        routesWithShortcut =
+                routes.stream().filter(route -> route.shortcut() != null).toList();
         Set<String> signatures = new HashSet<>();
         for (Route route : routes) {
             if (!signatures.add(route.method() + " " + route.pathTemplate().replaceAll("\\{\\w+}", "{}"))) {
@@ -87,6 +91,16 @@ public final class Router {
 
     public List<Route> listRoutes() {
         return templates.stream().map(Template::route).toList();
+    }
+
+    /** A shortcut checks no access, so {@code caller} needs that of every route that has it. */
+    boolean permitsShortcut(Caller caller, Shortcut shortcut) {
+        for (Route route : routesWithShortcut) {
+            if (shortcut.equals(route.shortcut()) && !caller.hasAccess(route.access())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     Match matchRequest(HttpRequest head) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a GET without the decoder and the {@link Router}, which cost as much as the system calls; see
- * journal/reader-throughput.md. Routes that share one must have the same access and cache policy.
+ * journal/reader-throughput.md. Routes that share one must have the same cache policy.
  */
 public interface Shortcut {
     /**
