@@ -1,4 +1,10 @@
-import { AccessDeniedError, CursorExpiredError, InvalidRequestError, type SeatlogError } from "./errors.js";
+import {
+  AccessDeniedError,
+  CursorExpiredError,
+  InvalidRequestError,
+  type SeatlogError,
+  UnavailableError,
+} from "./errors.js";
 import { parseJson } from "./json.js";
 import type { HttpResponse, TransportFailure } from "./replica.js";
 import type { Refused, Unknown } from "./types.js";
@@ -9,6 +15,8 @@ export interface HttpCall<T> {
   readonly body?: string;
   /** For how long the replica may delay its response on purpose. */
   readonly waitMs?: number;
+  /** Gives the path of a later attempt, which may only wait for the rest of waitMs. */
+  readonly formatRetryPath?: ((remainingWaitMs: number) => string) | undefined;
   /** The caller cannot limit the size of the response, so the timeout does not end its transfer. */
   readonly hasUnboundedResponse?: boolean;
   /** Converts a 200 response, and throws if it is malformed. */
@@ -68,6 +76,8 @@ function classifyResponse<T>(call: HttpCall<T>, url: URL, response: HttpResponse
   }
   if (statusCode === 401 || statusCode === 403) return { kind: "rejected", error: new AccessDeniedError(cause) };
   if (statusCode === 410) return { kind: "rejected", error: new CursorExpiredError(cause) };
+  // A read replica without a feed.
+  if (statusCode === 501) return { kind: "rejected", error: new UnavailableError(cause) };
   // A wrong URL must not read as a missing cart.
   if (statusCode === 404 && call.missing && !message.startsWith("path is")) {
     return { kind: "answered", value: call.missing.value };

@@ -1,4 +1,5 @@
 import type { HttpCall } from "./attempt.js";
+import { addCacheAge } from "./cache-age.js";
 import { UnavailableError } from "./errors.js";
 import { type ClientOptions, Failover } from "./failover.js";
 import { formatInteger, formatJson, parseJson } from "./json.js";
@@ -165,10 +166,16 @@ export class SeatlogClient {
 
   /** Returns one page of the successful changes. */
   async readChanges(query: api.ChangeQuery): Promise<api.ChangePage> {
-    const path = `/v1/changes${formatQuery({ ...query })}`;
+    const formatPath = (waitMs: number | undefined) => `/v1/changes${formatQuery({ ...query, waitMs })}`;
     // The replica rejects a value out of range. An untyped caller can pass a string.
     const waitMs = Math.min(Math.max(Number.parseInt(String(query.waitMs)) || 0, 0), MAX_WAIT_MS);
-    return this.#readValue({ path, waitMs, hasUnboundedResponse: true, parseResponse: parseBody<api.ChangePage> });
+    return this.#readValue({
+      path: formatPath(query.waitMs),
+      waitMs,
+      formatRetryPath: String(waitMs) === String(query.waitMs) ? formatPath : undefined,
+      hasUnboundedResponse: true,
+      parseResponse: parseBody<api.ChangePage>,
+    });
   }
 
   /** Reads from the history who had a seat at a time. */
@@ -247,7 +254,10 @@ function parseBody<T>(response: HttpResponse, expectedFields: ExpectedFields = {
     if (String(body[name]) !== String(expected))
       throw new Error(`${name} is ${String(body[name])}; expected ${expected}`);
   }
-  return body as T;
+  const { stalenessMs } = body;
+  return (
+    typeof stalenessMs === "number" ? { ...body, stalenessMs: addCacheAge(stalenessMs, response.headers) } : body
+  ) as T;
 }
 
 function formatQuery(parameters: Readonly<Record<string, QueryValue>>): string {

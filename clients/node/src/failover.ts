@@ -1,6 +1,6 @@
 import { setImmediate as pollSockets } from "node:timers/promises";
 import { type Attempt, classifyAttempt, type HttpCall } from "./attempt.js";
-import { CursorExpiredError, InvalidRequestError, type SeatlogError } from "./errors.js";
+import { CursorExpiredError, InvalidRequestError, type SeatlogError, UnavailableError } from "./errors.js";
 import { MemberList } from "./members.js";
 import type { HttpRequest, Replica } from "./replica.js";
 import { isCopyUseless, Transfer } from "./transfer.js";
@@ -81,13 +81,15 @@ export class Failover {
   ): Promise<Exclude<Attempt<T>, { kind: "rejected" }>> {
     const headers = this.#createHeaders(call);
     const waitMs = call.waitMs ?? 0;
-    const deadlineMs = performance.now() + this.#timeoutMs + waitMs;
+    const waitEndMs = performance.now() + waitMs;
+    const deadlineMs = waitEndMs + this.#timeoutMs;
     const backlogDeadlineMs = performance.now() + this.#timeoutMs * MAX_BACKLOG_FRACTION;
     const targets = this.#rankTargets();
     this.#members.queryIfDue(headers);
     const completed: [Target, Attempt<T>][] = [];
     let notifyChange = () => {};
     let hedgeAtMs = 0;
+    let attemptCount = 0;
     let unknownCause: string | undefined;
     let refusal: Refusal | undefined;
     let rejection: SeatlogError | undefined;
@@ -96,15 +98,17 @@ export class Failover {
     const listTransfers = () => targets.flatMap(({ transfer }) => transfer ?? []);
     const startAttempt = (target: Target) => {
       let isCancelled = false;
+      const formatPath = attemptCount++ > 0 ? call.formatRetryPath : undefined;
+      const attemptWaitMs = formatPath ? Math.max(0, Math.floor(waitEndMs - performance.now())) : waitMs;
       target.isSent = false;
       target.request = {
-        path: call.path,
+        path: formatPath?.(attemptWaitMs) ?? call.path,
         body: call.body,
         headers,
-        timeoutMs: ATTEMPT_TIMEOUT_MS + waitMs,
+        timeoutMs: ATTEMPT_TIMEOUT_MS + attemptWaitMs,
         onSent: () => {
           target.isSent = true;
-          hedgeAtMs = performance.now() + this.#hedgeDelayMs + waitMs;
+          hedgeAtMs = performance.now() + this.#hedgeDelayMs + attemptWaitMs;
           withdrawAttempts(targets);
           notifyChange();
         },
@@ -157,7 +161,7 @@ export class Failover {
           target.remainingRefusals--;
           delayMs = attempt.retryAfterMs || delayMs;
         } else {
-          rejection = attempt.error;
+          if (!rejection || !(attempt.error instanceof UnavailableError)) rejection = attempt.error;
           // Replicas can differ in their tokens and their retention, but not in what is valid.
           for (const other of rejection instanceof InvalidRequestError ? targets : [target])
             other.remainingRefusals = 0;
@@ -183,8 +187,9 @@ export class Failover {
         if (unusableId) return unusableId;
         const cause = sent ? `${sent.replica.url.host}: no response in time` : unknownCause;
         const mayHaveExecuted = call.body !== undefined && cause !== undefined;
-        // A replica that has not answered may still retain the cursor.
-        const isInconclusive = rejection instanceof CursorExpiredError && (refusal ?? cause) !== undefined;
+        // A replica that has not answered may still have the changes.
+        const lacksChanges = rejection instanceof CursorExpiredError || rejection instanceof UnavailableError;
+        const isInconclusive = lacksChanges && (refusal ?? cause) !== undefined;
         if (rejection && !mayHaveExecuted && !isInconclusive) throw rejection;
         if (cause !== undefined) return { kind: "unknown", cause };
         return refusal ?? { kind: "refused", status: "OVERLOADED", retryAfterMs: 0, cause: "no attempt in time" };

@@ -1,4 +1,5 @@
 import type { IncomingHttpHeaders } from "node:http";
+import { addCacheAge } from "./cache-age.js";
 import type { SeatState } from "./types.js";
 
 const STATES = ["FREE", "HELD", "SOLD"] as const;
@@ -9,7 +10,7 @@ export class SeatMap {
   readonly seatCount: number;
   /** The map reflects every command through this Unix time. */
   readonly asOfMs: number;
-  /** The age of that time when the replica answered. */
+  /** The age of that time when the replica or a cache answered. */
   readonly stalenessMs: number;
   /** The change feed after it has every command that the map lacks. */
   readonly cursor: string;
@@ -19,7 +20,7 @@ export class SeatMap {
     this.firstSeat = Number(headers["seatlog-first-seat"]);
     this.seatCount = Number(headers["seatlog-seat-count"]);
     this.asOfMs = Number(headers["seatlog-as-of-ms"]);
-    this.stalenessMs = Number(headers["seatlog-staleness-ms"]);
+    this.stalenessMs = addCacheAge(Number(headers["seatlog-staleness-ms"]), headers);
     this.cursor = String(headers["seatlog-cursor"]);
     this.#states = states;
     if (states.length !== Math.ceil(this.seatCount / 4)) {

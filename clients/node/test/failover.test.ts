@@ -196,6 +196,37 @@ void test("a cursor has expired only if every replica says so", async () => {
   await assert.rejects((await connectClient([expire, refuse])).readChanges({ cursor: "a" }), UnavailableError);
 });
 
+void test("a reader without a feed does not hide an expired cursor", async () => {
+  const expire = createScript(410, { error: "expired" });
+  const lackFeed = createScript(501, { error: "no feed" });
+  const readChanges = async (...scripts: Script[]) => (await connectClient(scripts)).readChanges({ cursor: "a" });
+  await assert.rejects(readChanges(lackFeed, expire, lackFeed), CursorExpiredError);
+  await assert.rejects(readChanges(lackFeed, refuse), { name: "UnavailableError", message: /OVERLOADED/ });
+  await assert.rejects(readChanges(lackFeed), { name: "UnavailableError", message: /no feed/ });
+});
+
+void test("the hedge of a long poll does not repeat its wait", async () => {
+  const paths: (string | undefined)[] = [];
+  const sendPage: Script = (response) => {
+    paths.push(response.req.url);
+    createScript(200, { cursor: "b" })(response, "");
+  };
+  await (await connectClient([sendPage])).readChanges({ cursor: "a", waitMs: 300 });
+  await (await connectClient([staySilent, sendPage])).readChanges({ cursor: "a", waitMs: 300 });
+  assert.deepEqual(paths, ["/v1/changes?cursor=a&waitMs=300", "/v1/changes?cursor=a&waitMs=0"]);
+});
+
+void test("adds a cache's Age to stalenessMs", async () => {
+  const headers = { age: "2", "seatlog-response": "1", "seatlog-staleness-ms": "30", "seatlog-seat-count": "0" };
+  const client = await connectClient([
+    (response) =>
+      response.writeHead(200, headers).end(response.req.url === "/v1/seat-map" ? "" : '{"eventId":7,"stalenessMs":30}'),
+  ]);
+  assert.equal((await client.findEvent(7))?.stalenessMs, 2030);
+  assert.equal((await client.findSectionMap(7, 0))?.stalenessMs, 2030);
+  assert.equal((await client.getSeatMap()).stalenessMs, 2030);
+});
+
 void test("a proxy's 404 is no missing cart", async () => {
   const client = await connectClient([createScript(404, { error: "not found" }, false)], 300);
   await assert.rejects(client.findCart({ cartId: 1, owner: 1, events: [1] }), UnavailableError);

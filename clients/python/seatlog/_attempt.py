@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Generic, Literal, TypeAlias, TypeVar
 
 from seatlog._replica import HttpResponse, TransportFailure
-from seatlog.errors import AccessDeniedError, CursorExpiredError, InvalidRequestError, SeatlogError
+from seatlog.errors import AccessDeniedError, CursorExpiredError, InvalidRequestError, SeatlogError, UnavailableError
 from seatlog.types import Executed
 
 T = TypeVar("T")
@@ -50,6 +50,8 @@ class HttpCall(Generic[T]):
     body: bytes | None = None
     # For how long the replica may delay its response on purpose.
     wait_s: float = 0
+    # Gives the path of a later attempt, which may only wait for the rest of wait_s. Its argument is in milliseconds.
+    format_retry_path: Callable[[int], str] | None = None
     # The caller cannot limit the size of the response, so the timeout does not end its transfer.
     has_unbounded_response: bool = False
     # The answer of a 404 response, which is otherwise an error.
@@ -89,6 +91,9 @@ def _classify_response(call: HttpCall[T], address: str, response: HttpResponse) 
             return AccessDeniedError(cause)
         case 410:
             return CursorExpiredError(cause)
+        # A read replica without a feed.
+        case 501:
+            return UnavailableError(cause)
         # A wrong URL must not read as a missing cart.
         case 404 if call.missing and not message.startswith("path is"):
             return call.missing

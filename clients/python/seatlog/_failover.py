@@ -15,7 +15,7 @@ from seatlog._attempt import Answer, Attempt, Failure, HttpCall, NoAnswer, Refus
 from seatlog._members import MemberList
 from seatlog._replica import HttpRequest, HttpResponse, Replica, TransportFailure
 from seatlog._transfer import Transfer, is_copy_useless
-from seatlog.errors import CursorExpiredError, InvalidRequestError, SeatlogError
+from seatlog.errors import CursorExpiredError, InvalidRequestError, SeatlogError, UnavailableError
 
 T = TypeVar("T")
 
@@ -75,7 +75,8 @@ class _CallState:
         elif isinstance(failure, UnusableId):
             self._unusable_id = failure
         else:
-            self._rejection = failure
+            if not (self._rejection and isinstance(failure, UnavailableError)):
+                self._rejection = failure
             # Replicas can differ in their tokens and their retention, but not in what is valid.
             for other in self._targets if isinstance(failure, InvalidRequestError) else [target]:
                 other.remaining_refusals = 0
@@ -120,8 +121,8 @@ class _CallState:
         pending = self.list_pending()
         no_answer = NoAnswer(f"{pending[0].replica.url.netloc}: no response in time") if pending else self._no_answer
         failure = no_answer or self._refusal
-        # A replica that has not answered may still retain the cursor.
-        is_inconclusive = isinstance(self._rejection, CursorExpiredError) and failure is not None
+        # A replica that has not answered may still have the changes.
+        is_inconclusive = isinstance(self._rejection, CursorExpiredError | UnavailableError) and failure is not None
         if self._rejection and not (self._is_command and no_answer) and not is_inconclusive:
             raise self._rejection
         return failure or Refusal("OVERLOADED", 0, "no attempt in time")
@@ -168,10 +169,13 @@ class Failover:
             state.withdraw_attempts()
 
     def _run_attempts(self, call: HttpCall[T], headers: dict[str, str], state: _CallState) -> Answer[T] | None:
-        deadline_s = time.monotonic() + self._timeout_s + call.wait_s
+        wait_end_s = time.monotonic() + call.wait_s
+        deadline_s = wait_end_s + self._timeout_s
         backlog_deadline_s = time.monotonic() + self._timeout_s * _MAX_BACKLOG_FRACTION
         events: queue.SimpleQueue[tuple[_Target, Attempt[T] | Literal["sent", "cancelled"]]] = queue.SimpleQueue()
         hedge_at_s = 0.0
+        path, wait_s = call.path, call.wait_s
+        is_retry = False
 
         def start_attempt(target: _Target) -> None:
             is_cancelled = False
@@ -206,9 +210,9 @@ class Failover:
                 events.put((target, "sent"))
 
             target.is_sent = False
-            timeout_s = _ATTEMPT_TIMEOUT_S + call.wait_s
+            timeout_s = _ATTEMPT_TIMEOUT_S + wait_s
             target.request = HttpRequest(
-                call.path, call.body, headers, timeout_s, handle_result, handle_sent, handle_progress
+                path, call.body, headers, timeout_s, handle_result, handle_sent, handle_progress
             )
             target.replica.enqueue_request(target.request)
 
@@ -233,6 +237,10 @@ class Failover:
                     for silent in pending if hedge_at_s else []:
                         silent.replica.suspected_until_s = now_s + _SUSPICION_S
                     hedge_at_s = now_s + self._hedge_delay_s
+                    if is_retry and call.format_retry_path:
+                        wait_s = max(0, wait_end_s - now_s)
+                        path = call.format_retry_path(int(wait_s * 1000))
+                    is_retry = True
                     start_attempt(target)
                     continue
             wake_at_s = min(start_at_s, backlog_deadline_s if now_s < backlog_deadline_s else end_at_s)
@@ -244,7 +252,7 @@ class Failover:
                     target.request = target.transfer = None
                     target.not_before_s = time.monotonic()
                 elif attempt == "sent":
-                    hedge_at_s = time.monotonic() + self._hedge_delay_s + call.wait_s
+                    hedge_at_s = time.monotonic() + self._hedge_delay_s + wait_s
                     state.withdraw_attempts()
                 else:
                     state.record_failure(target, attempt)

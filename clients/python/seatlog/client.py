@@ -1,3 +1,4 @@
+import dataclasses
 import urllib.parse
 from collections.abc import Callable, Sequence
 from os import PathLike
@@ -25,6 +26,7 @@ from seatlog.types import (
     SectionLayout,
     SectionMap,
     SoldCart,
+    StaleAnswer,
     Unknown,
     UnknownStatus,
 )
@@ -268,19 +270,30 @@ class SeatlogClient:
         wait_ms: int = 0,
     ) -> ChangePage:
         """Returns one page of the successful changes after cursor, or else from start, or else from now."""
-        path = _append_query(
-            "/v1/changes",
-            cursor=cursor,
-            event=events,
-            section=section,
-            seat=seats,
-            limit=limit,
-            wait_ms=wait_ms,
-            **{"from": start},
-        )
+
+        def format_path(attempt_wait_ms: int) -> str:
+            return _append_query(
+                "/v1/changes",
+                cursor=cursor,
+                event=events,
+                section=section,
+                seat=seats,
+                limit=limit,
+                wait_ms=attempt_wait_ms,
+                **{"from": start},
+            )
+
         # The replica rejects a value out of range.
-        wait_s = min(max(wait_ms, 0), _MAX_WAIT_MS) / 1000
-        return self._read_value(HttpCall(path, _create_parser(ChangePage), has_unbounded_response=True, wait_s=wait_s))
+        is_wait_valid = 0 <= wait_ms <= _MAX_WAIT_MS
+        return self._read_value(
+            HttpCall(
+                format_path(wait_ms),
+                _create_parser(ChangePage),
+                wait_s=wait_ms / 1000 if is_wait_valid else 0,
+                format_retry_path=format_path if is_wait_valid else None,
+                has_unbounded_response=True,
+            )
+        )
 
     def get_ownership(
         self, seat: int, *, event: int | None = None, section: int | None = None, time_ms: int | None = None
@@ -331,9 +344,17 @@ def _create_parser(value_type: type[T], **expected_fields: int) -> Callable[[Htt
         for name, expected in expected_fields.items():
             if getattr(value, name) != expected:
                 raise ValueError(f"{name} is {getattr(value, name)}; expected {expected}")
+        if isinstance(value, StaleAnswer) and (age_ms := _read_cache_age_ms(response)):
+            return dataclasses.replace(value, staleness_ms=value.staleness_ms + age_ms)
         return value
 
     return parse_response
+
+
+def _read_cache_age_ms(response: HttpResponse) -> int:
+    """Returns the time for which a proxy's cache has stored the response."""
+    age = response.headers.get("age", "")
+    return 1000 * int(age) if age.isdecimal() else 0
 
 
 def _parse_seat_map(response: HttpResponse) -> SeatMap:
@@ -341,7 +362,7 @@ def _parse_seat_map(response: HttpResponse) -> SeatMap:
         first_seat=int(response.headers["seatlog-first-seat"]),
         seat_count=int(response.headers["seatlog-seat-count"]),
         as_of_ms=int(response.headers["seatlog-as-of-ms"]),
-        staleness_ms=int(response.headers["seatlog-staleness-ms"]),
+        staleness_ms=int(response.headers["seatlog-staleness-ms"]) + _read_cache_age_ms(response),
         cursor=response.headers["seatlog-cursor"],
         states=response.body,
     )

@@ -156,7 +156,7 @@ class Cart(CartRef):
 
 @dataclass(frozen=True, kw_only=True)
 class StaleAnswer:
-    """It reflects every command through as_of_ms, which was staleness_ms ago when the replica answered."""
+    """It reflects every command through as_of_ms, which was staleness_ms ago when the replica or a cache answered."""
 
     as_of_ms: int
     staleness_ms: int

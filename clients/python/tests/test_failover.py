@@ -277,6 +277,37 @@ class FailoverTest(unittest.TestCase):
         self.assertRaises(CursorExpiredError, self.connect_client(expire, expire).read_changes, cursor="a")
         self.assertRaises(UnavailableError, self.connect_client(expire, REFUSE).read_changes, cursor="a")
 
+    def test_reader_without_a_feed_does_not_hide_an_expired_cursor(self) -> None:
+        expire, lack_feed = create_script(410, error="expired"), create_script(501, error="no feed")
+        self.assertRaises(CursorExpiredError, self.connect_client(lack_feed, expire, lack_feed).read_changes)
+        self.assertRaisesRegex(UnavailableError, "OVERLOADED", self.connect_client(lack_feed, REFUSE).read_changes)
+        self.assertRaisesRegex(UnavailableError, "no feed", self.connect_client(lack_feed).read_changes)
+
+    def test_hedge_of_a_long_poll_does_not_repeat_its_wait(self) -> None:
+        paths: list[str] = []
+
+        def send_page(handler: BaseHTTPRequestHandler, request_id: str) -> None:
+            paths.append(handler.path)
+            create_slow_page(0, [])(handler, request_id)
+
+        self.connect_client(send_page).read_changes(cursor="a", wait_ms=300)
+        self.connect_client(FAILURES["silence"], send_page).read_changes(cursor="a", wait_ms=300)
+        self.assertEqual(paths, ["/v1/changes?cursor=a&waitMs=300", "/v1/changes?cursor=a&waitMs=0"])
+
+    def test_adds_the_age_in_a_cache_to_staleness_ms(self) -> None:
+        def send_cached_response(handler: BaseHTTPRequestHandler, _: str) -> None:
+            handler.send_response_only(200)
+            handler.send_header("Age", "2")
+            for name in ("Response", "First-Seat", "Seat-Count", "As-Of-Ms", "Staleness-Ms", "Cursor"):
+                handler.send_header(f"Seatlog-{name}", "1")
+            handler.end_headers()
+            event = {"eventId": 7, "state": "OPEN", "version": 1, "asOfMs": 1, "stalenessMs": 1}
+            handler.wfile.write(b"0" if handler.path == "/v1/seat-map" else json.dumps(event).encode())
+
+        client = self.connect_client(send_cached_response)
+        event = client.find_event(7)
+        self.assertEqual((event and event.staleness_ms, client.get_seat_map().staleness_ms), (2001, 2001))
+
     def test_404_of_a_proxy_is_no_missing_cart(self) -> None:
         client = self.connect_client(create_script(404, is_marked=False, error="not found"), timeout_s=0.3)
         self.assertRaises(UnavailableError, client.find_cart, CartRef(cart_id=1, owner=1, events=[1]))

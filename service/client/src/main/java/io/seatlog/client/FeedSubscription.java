@@ -44,6 +44,8 @@ public final class FeedSubscription implements AutoCloseable {
     private final List<ChangeBatch> continuedBatches = new ArrayList<>();
     /** The endpoints whose last answer for {@link #cursor} was OUT_OF_RANGE. */
     private final BitSet expiredEndpoints = new BitSet();
+    /** The endpoints whose last answer was UNIMPLEMENTED, as that of a read replica with --no-feed is. */
+    private final BitSet endpointsWithoutFeed = new BitSet();
 
     private @Nullable FeedCall call;
     private String cursor;
@@ -56,6 +58,7 @@ public final class FeedSubscription implements AutoCloseable {
 
     private long retryAtNanos = System.nanoTime();
     private @Nullable Status accessDenial;
+    private String expiryDescription = "";
     private boolean isPartialExpiryLogged;
     private boolean isReplaying;
     private String lastFailure = "no replica has answered";
@@ -91,7 +94,7 @@ public final class FeedSubscription implements AutoCloseable {
      *
      * @return empty if no replica has advanced within {@code timeout}, which excludes pauses of this process; the
      *     subscription stays usable
-     * @throws CursorExpiredException if every endpoint reports so; one that does not answer may still retain the
+     * @throws CursorExpiredException if every endpoint with a feed reports so; one that does not answer may still retain the
      *     cursor. A further call tries all of them again.
      * @throws IllegalArgumentException if the cursor is malformed or belongs to another cluster
      * @throws io.grpc.StatusRuntimeException if a replica denies access or has no trusted certificate, and no other advances the cursor
@@ -151,8 +154,18 @@ public final class FeedSubscription implements AutoCloseable {
 
     private String describePartialExpiry() {
         return "the cursor has expired on " + expiredEndpoints.cardinality() + " of "
-                + selector.getSlots().getCount() + " replicas, and " + formatEndpoint(expiredEndpoints.nextClearBit(0))
+                + selector.getSlots().getCount() + " replicas, and "
+                + formatEndpoint(streamEndpointsWithFeed()
+                        .filter(index -> !expiredEndpoints.get(index))
+                        .findFirst()
+                        .orElse(0))
                 + " may still retain it";
+    }
+
+    private IntStream streamEndpointsWithFeed() {
+        EndpointSlots slots = selector.getSlots();
+        return IntStream.range(0, slots.getCount())
+                .filter(index -> !endpointsWithoutFeed.get(index) && !slots.isRemoved(index));
     }
 
     private String formatEndpoint(int index) {
@@ -253,6 +266,7 @@ public final class FeedSubscription implements AutoCloseable {
         needsFailedCommands = selectsFailedCommands() && !changes.omitsFailedCommands();
         continuedBatches.clear();
         expiredEndpoints.clear();
+        endpointsWithoutFeed.clear();
         accessDenial = null;
         isPartialExpiryLogged = false;
         failureCount = 0;
@@ -265,7 +279,13 @@ public final class FeedSubscription implements AutoCloseable {
         if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
             throw new IllegalArgumentException(status.getDescription());
         }
-        if (SeatReader.PERMANENT_FAILURES.contains(status.getCode())) {
+        boolean lacksFeed = status.getCode() == Status.Code.UNIMPLEMENTED;
+        endpointsWithoutFeed.set(endpointIndex, lacksFeed);
+        if (status.getCode() == Status.Code.OUT_OF_RANGE) {
+            expiryDescription = String.valueOf(status.getDescription());
+        } else if (lacksFeed
+                ? streamEndpointsWithFeed().findAny().isEmpty()
+                : SeatReader.PERMANENT_FAILURES.contains(status.getCode())) {
             accessDenial = status;
         } else if (ClientCredentials.isCredentialFailure(status)) {
             accessDenial = Status.UNAUTHENTICATED.withDescription(
@@ -287,12 +307,11 @@ public final class FeedSubscription implements AutoCloseable {
                     + Backoff.computeDelayNanos(failureCount / endpointCount, 0, ThreadLocalRandom.current());
         }
         if (!needsFailedCommands
-                && status.getCode() == Status.Code.OUT_OF_RANGE
-                && IntStream.range(0, endpointCount)
-                        .allMatch(index -> expiredEndpoints.get(index)
-                                || selector.getSlots().isRemoved(index))) {
+                && (status.getCode() == Status.Code.OUT_OF_RANGE || lacksFeed)
+                && !expiredEndpoints.isEmpty()
+                && streamEndpointsWithFeed().allMatch(expiredEndpoints::get)) {
             expiredEndpoints.clear();
-            throw new CursorExpiredException(String.valueOf(status.getDescription()));
+            throw new CursorExpiredException(expiryDescription);
         }
         if (isRoundComplete) {
             reportFailedRound();

@@ -196,6 +196,43 @@ class FeedSubscriptionTest {
     }
 
     @Test
+    void cursorExpiresBesideReadersWithoutAFeed() throws Exception {
+        startFailingReplica(Status.UNIMPLEMENTED);
+        startFailingReplica(EXPIRED);
+        startFailingReplica(Status.UNIMPLEMENTED);
+        try (FeedSubscription subscription = openSubscription()) {
+            assertThatThrownBy(() -> subscription.pollChanges(TIMEOUT))
+                    .isInstanceOf(CursorExpiredException.class)
+                    .hasMessage("cursor start has expired");
+        }
+    }
+
+    @Test
+    void waitsForAnUnavailableReplicaBesideAReaderWithoutAFeed() throws Exception {
+        var callCount = new AtomicInteger();
+        startFailingReplica(Status.UNIMPLEMENTED);
+        startReplica((cursor, responses) -> {
+            if (callCount.incrementAndGet() > 2) {
+                responses.onNext(createBatch(1, "after " + cursor));
+            } else {
+                responses.onError(Status.UNAVAILABLE.asException());
+            }
+        });
+        try (FeedSubscription subscription = openSubscription()) {
+            assertThat(subscription.pollChanges(TIMEOUT).orElseThrow().cursor()).isEqualTo("after start");
+        }
+    }
+
+    @Test
+    void failsIfNoEndpointHasAFeed() throws Exception {
+        startFailingReplica(Status.UNIMPLEMENTED);
+        startFailingReplica(Status.UNIMPLEMENTED);
+        try (FeedSubscription subscription = openSubscription()) {
+            assertThatThrownBy(() -> subscription.pollChanges(TIMEOUT)).hasMessageStartingWith("UNIMPLEMENTED");
+        }
+    }
+
+    @Test
     void waitsForReplicaThatAcceptsTheCursorButCannotAdvance() throws Exception {
         var callCount = new AtomicInteger();
         startReplica((cursor, responses) -> {
