@@ -25,3 +25,26 @@ The 10-minute absence was not repeated with the parallel encoding; `FeedDurabili
 - **Single reads** take 21 to 30 µs each on those virtual machines, with TLS, 45% of it in the kernel. 200,000 per reader therefore need 4 to 6 cores, beside 1.3 for following and those of wrk, and the hosts withheld up to half of the 8.
 - **The age** cannot be below the voter's, and the overloaded voters answered commands with a p99 of 1.5 s in that run. The throttle cannot help a reader whose host leaves it too little for following alone; such a reader refuses reads.
 - **The 2%** needs machines without steal: intervals without reads differ by 7% among themselves.
+
+## Runs of the feed
+
+Among 11 million changes of carts, on two cores of a busy machine, the median query took 5 to 14 ms for a seat's owner and 8 to 18 ms for its history; the slowest of 1,000 took 50 to 250 ms. Each change of the seat adds up to 0.5 ms.
+
+`bench --rate 400000 --warmup 6s --duration 16s`, four alternating runs on 32 cores (AMD EPYC), against [a build without the feed](feed-columns-and-index.md#the-feeds-share-of-p99-and-cpu):
+
+| | Feed | None |
+|---|---|---|
+| p99, ms | 214.5, 212.5, 212.6, 212.5 | 215.9, 211.6, 211.8, 210.9 |
+| Replicas' cores | 5.6, 5.0, 4.9, 5.1 | 5.2, 4.5, 4.7, 4.3 |
+
+With `bin/bench-feed load --workload platform`, a consumer caught up at 4.8 to 5.5 million changes/s from a newly started replica of 0.5.0, on 4 cores that both share; in one process, 0.6.0 reads a quarter more slowly. A replica encodes for two consumers on several threads; others get about 2 million.
+
+`bin/bench-feed away 400000 600` keeps a consumer away for 10 minutes, through a rolling restart, a power loss of all five replicas and the loss of two disks.
+On 12 cores, the cluster executed 97% of the load, and the rest fell into the power loss:
+
+| | |
+|---|---|
+| Successful changes | All 142 million arrived once and in order, also from the rebuilt replicas |
+| Three consumers at once | 2.7 million changes/s each |
+| Who had a seat | Median 3 ms, at most 50 ms |
+| All changes of a seat | Median 62 ms, at most 96 ms |

@@ -43,7 +43,7 @@ compressor. A catalog command is stored without its keys, which its payload dete
 A cart is slow to read because each becomes several protobuf messages. Columns, as for the seats, would avoid that.
 
 On an otherwise idle 32-core machine, at 400,000 commands/s, the feed added 8.5% of CPU and 0.5 ms of p99 by the medians of three runs;
-[the manual](../docs/feed.md#measurements) has each. Its own threads took 0.5 µs per command and replica.
+[another entry](feed-and-reader-targets.md#runs-of-the-feed) has later ones. Its own threads took 0.5 µs per command and replica.
 
 `bin/bench-feed faults 400000 80` killed each replica in turn, cut the power of all five and wiped two, while three other runs shared the machine. Of 32 million commands,
 13.5 million were refused and 323,660 unknown. All five feeds then had the same 11,589,197 changes, by count and by the sum of the request IDs; the load generator had seen 11,543,276
