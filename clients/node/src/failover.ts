@@ -84,7 +84,7 @@ export class Failover {
     const waitEndMs = performance.now() + waitMs;
     const deadlineMs = waitEndMs + this.#timeoutMs;
     const backlogDeadlineMs = performance.now() + this.#timeoutMs * MAX_BACKLOG_FRACTION;
-    const targets = this.#rankTargets();
+    const targets = this.#rankTargets(waitMs > 0);
     this.#members.queryIfDue(headers);
     const completed: [Target, Attempt<T>][] = [];
     let notifyChange = () => {};
@@ -216,10 +216,13 @@ export class Failover {
     }
   }
 
-  #rankTargets(): Target[] {
+  /** A long poll would lose its whole wait at a silent replica, so it ignores that a suspicion has ended. */
+  #rankTargets(isLongPoll: boolean): Target[] {
     const nowMs = performance.now();
+    const getRank = ({ suspectedUntilMs }: Replica) =>
+      isLongPoll ? suspectedUntilMs : Number(suspectedUntilMs > nowMs);
     return this.#members.replicas
-      .toSorted((first, second) => Number(first.suspectedUntilMs > nowMs) - Number(second.suspectedUntilMs > nowMs))
+      .toSorted((first, second) => getRank(first) - getRank(second))
       .map((replica) => ({ replica, isSent: false, notBeforeMs: 0, remainingRefusals: MAX_REFUSALS_PER_REPLICA }));
   }
 

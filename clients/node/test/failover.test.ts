@@ -216,6 +216,16 @@ void test("the hedge of a long poll does not repeat its wait", async () => {
   assert.deepEqual(paths, ["/v1/changes?cursor=a&waitMs=300", "/v1/changes?cursor=a&waitMs=0"]);
 });
 
+void test("a long poll avoids a silent replica beyond its suspicion", async (context) => {
+  const paths: (string | undefined)[] = [];
+  const client = await connectClient([(response) => paths.push(response.req.url), createScript(200, { cursor: "b" })]);
+  await client.readChanges({ cursor: "first", waitMs: 1 });
+  const getRealTimeMs = performance.now.bind(performance);
+  context.mock.method(performance, "now", () => getRealTimeMs() + 60_000);
+  await client.readChanges({ cursor: "second", waitMs: 5000 });
+  assert.doesNotMatch(paths.join(), /second/);
+});
+
 void test("adds a cache's Age to stalenessMs", async () => {
   const headers = { age: "2", "seatlog-response": "1", "seatlog-staleness-ms": "30", "seatlog-seat-count": "0" };
   const client = await connectClient([

@@ -48,9 +48,11 @@ class _Target:
 class _CallState:
     """What the failed attempts of one call have shown."""
 
-    def __init__(self, replicas: Sequence[Replica], is_command: bool) -> None:
+    def __init__(self, replicas: Sequence[Replica], is_command: bool, is_long_poll: bool) -> None:
         now_s = time.monotonic()
-        self._targets = [_Target(replica) for replica in sorted(replicas, key=lambda r: r.suspected_until_s > now_s)]
+        # A long poll would lose its whole wait at a silent replica, so it ignores that a suspicion has ended.
+        ranked = sorted(replicas, key=lambda r: r.suspected_until_s if is_long_poll else r.suspected_until_s > now_s)
+        self._targets = [_Target(replica) for replica in ranked]
         self._is_command = is_command
         self.has_ended = False
         self._no_answer: NoAnswer | None = None
@@ -160,7 +162,7 @@ class Failover:
             self._members = self._members.copy_without_connections()
             self._process_id = os.getpid()
         headers = self._create_headers(call)
-        state = _CallState(self._members.replicas, is_command=call.body is not None)
+        state = _CallState(self._members.replicas, is_command=call.body is not None, is_long_poll=call.wait_s > 0)
         self._members.query_if_due(headers)
         try:
             return self._run_attempts(call, headers, state) or state.conclude_call()

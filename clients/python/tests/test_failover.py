@@ -294,6 +294,19 @@ class FailoverTest(unittest.TestCase):
         self.connect_client(FAILURES["silence"], send_page).read_changes(cursor="a", wait_ms=300)
         self.assertEqual(paths, ["/v1/changes?cursor=a&waitMs=300", "/v1/changes?cursor=a&waitMs=0"])
 
+    def test_long_poll_avoids_a_silent_replica_beyond_its_suspicion(self) -> None:
+        paths: list[str] = []
+
+        def stay_silent(handler: BaseHTTPRequestHandler, _: str) -> None:
+            paths.append(handler.path)
+            handler.rfile.read(1)
+
+        client = self.connect_client(stay_silent, create_slow_page(0, []))
+        with mock.patch("seatlog._failover._SUSPICION_S", 0):
+            client.read_changes(cursor="first", wait_ms=1)
+            client.read_changes(cursor="second", wait_ms=5000)
+        self.assertNotIn("second", "".join(paths))
+
     def test_adds_the_age_in_a_cache_to_staleness_ms(self) -> None:
         def send_cached_response(handler: BaseHTTPRequestHandler, _: str) -> None:
             handler.send_response_only(200)
