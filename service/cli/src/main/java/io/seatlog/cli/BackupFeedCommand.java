@@ -44,6 +44,9 @@ final class BackupFeedCommand extends ClientCommand {
         summary.skippedSpans()
                 .forEach(span -> output.printError("no replica had the " + describeSpan(span)
                         + "; an earlier backup cannot be advanced past them"));
+        summary.unconfirmedSpans()
+                .forEach(span -> output.printError(
+                        "no quorum has confirmed the " + describeSpan(span) + "; a later run replaces them"));
         summary.failures()
                 .forEach((name, status) ->
                         output.printError(name + " has not answered: " + ReplicaProbe.describeFailure(status)));

@@ -457,7 +457,8 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
                 !hasEvent
                         || (store.hasReadErrors() && !replicator.findGaps(store).isEmpty()),
                 isWriteFailing,
-                writer.getCapacities());
+                writer.getCapacities(),
+                store.findUnconfirmedRanges());
     }
 
     /** Returns why the feed cannot be written, or null. */

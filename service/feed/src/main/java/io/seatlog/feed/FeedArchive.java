@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** A directory of segments outside any replica, without retention. */
 public final class FeedArchive {
@@ -30,12 +31,14 @@ public final class FeedArchive {
      * @param missingRanges the rest of the archive's span, and of what a replica offers
      * @param skippedRanges the gaps before that span, which no replica had when the archive began
      * @param repairedRanges what was damaged, and has been copied again
+     * @param unconfirmedRanges what a later update replaces, since no quorum has confirmed its results
      */
     public record Update(
             RangeSet<Long> coverage,
             RangeSet<Long> missingRanges,
             RangeSet<Long> skippedRanges,
             RangeSet<Long> repairedRanges,
+            RangeSet<Long> unconfirmedRanges,
             CompleteTimes completeTimes,
             long byteCount) {}
 
@@ -44,6 +47,7 @@ public final class FeedArchive {
     /**
      * Reads every page, and adds each range that one of {@code replicas} has on disk and {@code directory} lacks.
      *
+     * @param copiesUnconfirmedEnd whether to copy beyond the last rank that a quorum has confirmed
      * @param fetchCompleteMicros returns the {@linkplain CompleteTimes complete time} of a rank, or 0
      */
     public static Update updateArchive(
@@ -51,6 +55,7 @@ public final class FeedArchive {
             UUID clusterId,
             Supplier<ChangeSchema> schemas,
             List<FeedPeer> replicas,
+            boolean copiesUnconfirmedEnd,
             LongUnaryOperator fetchCompleteMicros)
             throws IOException {
         Path lockFile = Files.createDirectories(directory).resolve(LOCK_FILE);
@@ -77,7 +82,8 @@ public final class FeedArchive {
             removeDamagedPages(segments, directory);
             RangeSet<Long> damagedRanges = indexedRanges.difference(segments.getCoverage());
 
-            RangeSet<Long> missingRanges = copyRanges(content, store, replicas);
+            RangeSet<Long> missingRanges = copyRanges(content, store, replicas, copiesUnconfirmedEnd);
+            store.getUnconfirmedRanges().saveRanges();
             ImmutableRangeSet<Long> coverage = segments.getCoverage();
             // Damage can also precede the span.
             missingRanges.addAll(coverage.complement().intersection(damagedRanges));
@@ -93,6 +99,7 @@ public final class FeedArchive {
                     missingRanges,
                     skippedRanges,
                     coverage.intersection(damagedRanges),
+                    store.findUnconfirmedRanges(),
                     content.getCompleteTimes(),
                     store.countBytes());
         }
@@ -102,10 +109,11 @@ public final class FeedArchive {
      * Returns the missing ranges. The span starts only where its copy does, since retention can delete what a replica has
      * offered, and an earlier range may be lost for good.
      */
-    private static RangeSet<Long> copyRanges(FeedDirectory content, FeedStore store, List<FeedPeer> replicas)
+    private static RangeSet<Long> copyRanges(
+            FeedDirectory content, FeedStore store, List<FeedPeer> replicas, boolean copiesUnconfirmedEnd)
             throws IOException {
         Map<FeedPeer, FeedPeer.Report> reportsByPeer = new ConcurrentHashMap<>();
-        ImmutableRangeSet<Long> offeredRanges = fetchOfferedRanges(replicas, reportsByPeer);
+        ImmutableRangeSet<Long> offeredRanges = fetchOfferedRanges(replicas, reportsByPeer, copiesUnconfirmedEnd);
         for (FeedPeer.Report report : reportsByPeer.values()) {
             store.saveCapacities(report.capacities());
         }
@@ -121,7 +129,7 @@ public final class FeedArchive {
         }
         Range<Long> span = content.getSpan().span();
         SegmentMap segments = store.getSegmentMap();
-        var filler = new GapFiller(store, () -> false);
+        var filler = new GapFiller(store, () -> false, UnaryOperator.identity());
         RangeSet<Long> missingRanges = TreeRangeSet.create(offeredRanges);
         missingRanges.add(span);
         while (true) {
@@ -136,12 +144,13 @@ public final class FeedArchive {
             }
             // A transfer fails if retention has deleted its start meanwhile.
             RangeSet<Long> failedRanges = offeredRanges.intersection(missingRanges);
-            offeredRanges = fetchOfferedRanges(replicas, reportsByPeer);
+            offeredRanges = fetchOfferedRanges(replicas, reportsByPeer, copiesUnconfirmedEnd);
             missingRanges.removeAll(offeredRanges.union(content.getSpan()).complement());
             if (offeredRanges.intersection(missingRanges).equals(failedRanges)) {
                 break;
             }
         }
+        filler.replaceUnconfirmedRanges(new PeerReports(reportsByPeer, 0), Long.MAX_VALUE);
         Range<Long> firstRange = segments.getCoverage().rangeContaining(span.lowerEndpoint() + 1);
         if (firstRange != null) {
             content.extendSpan(ImmutableRangeSet.of(firstRange));
@@ -168,7 +177,7 @@ public final class FeedArchive {
 
     /** Updates {@code reportsByPeer}, in which a silent replica keeps its previous report. */
     private static ImmutableRangeSet<Long> fetchOfferedRanges(
-            List<FeedPeer> replicas, Map<FeedPeer, FeedPeer.Report> reportsByPeer) {
+            List<FeedPeer> replicas, Map<FeedPeer, FeedPeer.Report> reportsByPeer, boolean includesUnconfirmedEnd) {
         CompletableFuture.allOf(replicas.stream()
                         .map(peer -> peer.requestReport(0).thenAccept(report -> reportsByPeer.put(peer, report)))
                         .toArray(CompletableFuture[]::new))
@@ -180,6 +189,12 @@ public final class FeedArchive {
                 .values()
                 .forEach(report ->
                         ranges.addAll(report.durableRanges().subRangeSet(Range.greaterThan(report.startMicros()))));
-        return ImmutableRangeSet.copyOf(ranges);
+        long endMicros = includesUnconfirmedEnd
+                ? Long.MAX_VALUE
+                : reportsByPeer.values().stream()
+                        .mapToLong(FeedPeer.Report::findLastConfirmedMicros)
+                        .max()
+                        .orElse(0);
+        return ImmutableRangeSet.copyOf(ranges.subRangeSet(Range.atMost(endMicros)));
     }
 }

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -53,12 +54,15 @@ public final class FeedDirectory {
                 "%s has the file '%s', so its replica's results differ from the cluster's; use another directory",
                 directory,
                 FeedStore.DIVERGED_FILE);
-        Path disputeMarker = DisputeMarker.getMarkerPath(directory);
-        checkArgument(
-                !Files.exists(disputeMarker),
-                "%s exists, so the results in %s are disputed; use another directory, or a copy of this one if its replica is correct",
-                disputeMarker,
-                directory);
+        for (Path disputeMarker :
+                List.of(DisputeMarker.getMarkerPath(directory), directory.resolve(DisputeMarker.INNER_FILE))) {
+            checkArgument(
+                    !Files.exists(disputeMarker),
+                    "%s exists, so the results in %s are disputed; use another directory or, if its replica is correct, a copy without the file '%s'",
+                    disputeMarker,
+                    directory,
+                    DisputeMarker.INNER_FILE);
+        }
         var content = new FeedDirectory(directory);
         // A running replica writes it after the segment.
         boolean isEndIntact = content.loadEnd();

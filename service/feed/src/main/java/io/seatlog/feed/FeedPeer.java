@@ -14,6 +14,7 @@ public interface FeedPeer {
      * @param isRefusing see {@link ChangeFeed#isRefusing}; only by its own backlog and disks
      * @param startMicros it needs no copy through this rank, because of retention or because the history starts there
      * @param isPartial whether it may have or get more than it states, as before it has read its directory or its snapshot
+     * @param unconfirmedRanges the durable ranges whose results no quorum is known to have
      */
     record Report(
             ImmutableRangeSet<Long> durableRanges,
@@ -23,7 +24,8 @@ public interface FeedPeer {
             long startMicros,
             boolean isPartial,
             boolean isWriteFailing,
-            CapacityHistory capacities) {
+            CapacityHistory capacities,
+            ImmutableRangeSet<Long> unconfirmedRanges) {
         public Report(
                 ImmutableRangeSet<Long> durableRanges,
                 long recentFloorMicros,
@@ -40,7 +42,32 @@ public interface FeedPeer {
                     startMicros,
                     isPartial,
                     isWriteFailing,
-                    CapacityHistory.EMPTY);
+                    CapacityHistory.EMPTY,
+                    ImmutableRangeSet.of());
+        }
+
+        /** @param confirmedMicros a quorum has the results of the peer's process through this timestamp, and so through this rank */
+        public Report withConfirmedMicros(long confirmedMicros) {
+            return new Report(
+                    durableRanges,
+                    recentFloorMicros,
+                    durableMicros,
+                    isRefusing,
+                    startMicros,
+                    isPartial,
+                    isWriteFailing,
+                    capacities,
+                    unconfirmedRanges.union(durableRanges.subRangeSet(Range.greaterThan(confirmedMicros))));
+        }
+
+        public ImmutableRangeSet<Long> findConfirmedRanges() {
+            return durableRanges.difference(unconfirmedRanges);
+        }
+
+        /** Returns 0 if no range is confirmed. */
+        public long findLastConfirmedMicros() {
+            ImmutableRangeSet<Long> ranges = findConfirmedRanges();
+            return ranges.isEmpty() ? 0 : ranges.span().upperEndpoint();
         }
     }
 

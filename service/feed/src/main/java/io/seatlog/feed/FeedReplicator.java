@@ -248,10 +248,13 @@ final class FeedReplicator {
     }
 
     private void fillGaps(FeedStore store) {
-        var filler = new GapFiller(store, fillerTimer::isStopping);
+        // A peer confirms nothing just after its start, and a second copy of its whole history might not fit.
+        var filler = new GapFiller(store, fillerTimer::isStopping, UnconfirmedRanges::selectTail);
         do {
             updateBounds(store);
         } while (!fillerTimer.isStopping()
                 && filler.fillSlice(findGaps(store), reports, Math.max(recent.getHeadMicros(), neededMicros.get())));
+        // The writer replaces the later ones.
+        filler.replaceUnconfirmedRanges(reports, recent.getFloorMicros());
     }
 }

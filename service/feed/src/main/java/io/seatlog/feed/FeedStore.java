@@ -1,7 +1,7 @@
 package io.seatlog.feed;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import io.seatlog.command.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,6 +39,7 @@ final class FeedStore {
 
     private final FeedOptions options;
     private final DiskSpace diskSpace;
+    private final UnconfirmedRanges unconfirmedRanges;
     private final SegmentMap segmentMap = new SegmentMap();
     private final Set<Segment> openSegments = ConcurrentHashMap.newKeySet();
     /** The segments that get no further block, each with its share of {@link #closedBytes}. */
@@ -51,11 +52,15 @@ final class FeedStore {
     /** Keeps a repair from writing the index of a segment that is being deleted. */
     private final Object deletionLock = new Object();
 
-    private final AtomicLong publishedSegmentCount = new AtomicLong();
-
     private HistoryBounds savedBounds;
     private CapacityHistory savedCapacities;
-    private long savedSegmentCount;
+    private long savedEndMicros;
+    private volatile long dueEndMicros;
+    /** The highest rank of any segment. */
+    private long endMicros;
+    /** The segment that has it, if this process has written that. */
+    private @Nullable Path lastFile;
+
     private long closedBytes;
     private volatile boolean hasIgnoredBlocks;
     private volatile boolean packsChanges;
@@ -70,6 +75,7 @@ final class FeedStore {
         }
         diskSpace = new DiskSpace(directory, options);
         moveDivergedFilesAside();
+        unconfirmedRanges = new UnconfirmedRanges(directory);
         savedBounds = readBounds();
         bounds.set(savedBounds);
         savedCapacities = readCapacities();
@@ -159,9 +165,12 @@ final class FeedStore {
         }
     }
 
+    /** The same applies after a dispute, if the log that could settle it is gone. */
     private void moveDivergedFilesAside() throws IOException {
         Path marker = options.directory().resolve(DIVERGED_FILE);
-        if (!Files.exists(marker)) {
+        Path disputeMarker = options.directory().resolve(DisputeMarker.INNER_FILE);
+        if (!Files.exists(marker)
+                && (!Files.exists(disputeMarker) || Files.exists(DisputeMarker.getMarkerPath(options.directory())))) {
             return;
         }
         Path target = Files.createTempDirectory(options.directory(), DIVERGED_FILE + "-");
@@ -170,8 +179,9 @@ final class FeedStore {
             Files.move(file, target.resolve(file.getFileName()));
         }
         FeedFiles.syncParentDirectory(marker);
-        Files.delete(marker);
-        LOGGER.warn("Moved the change feed of a diverged replica to {}", target);
+        Files.deleteIfExists(disputeMarker);
+        Files.deleteIfExists(marker);
+        LOGGER.warn("Moved the change feed of a diverged or disputed replica to {}", target);
     }
 
     FeedOptions getOptions() {
@@ -189,6 +199,15 @@ final class FeedStore {
 
     SegmentMap getSegmentMap() {
         return segmentMap;
+    }
+
+    UnconfirmedRanges getUnconfirmedRanges() {
+        return unconfirmedRanges;
+    }
+
+    /** Returns those that a segment provides. */
+    ImmutableRangeSet<Long> findUnconfirmedRanges() {
+        return unconfirmedRanges.getRanges().intersection(segmentMap.getCoverage());
     }
 
     DiskSpace getDiskSpace() {
@@ -223,15 +242,24 @@ final class FeedStore {
         return merged;
     }
 
-    /** Writes {@link #END_FILE} once per new segment. Only one thread may call it. */
+    /** Writes {@link #END_FILE} whenever another segment has passed the end of all others. Only one thread may call it. */
     void saveEnd() throws IOException {
-        long segmentCount = publishedSegmentCount.get();
-        RangeSet<Long> coverage = segmentMap.getCoverage();
-        if (segmentCount != savedSegmentCount && !coverage.isEmpty()) {
+        long rankMicros = dueEndMicros;
+        if (rankMicros != savedEndMicros) {
             var content = new ByteWriter(16);
-            content.writeVarint(coverage.span().upperEndpoint());
+            content.writeVarint(rankMicros);
             FeedFiles.replaceFile(options.directory().resolve(END_FILE), Frames.createFrame(content));
-            savedSegmentCount = segmentCount;
+            savedEndMicros = rankMicros;
+        }
+    }
+
+    /** A replay starts its segment below the end of the previous one. */
+    private synchronized void updateEnd(Segment segment) {
+        long rankMicros = segment.getRange().upperEndpoint();
+        if (rankMicros > endMicros) {
+            dueEndMicros = segment.file.equals(lastFile) ? dueEndMicros : rankMicros;
+            endMicros = rankMicros;
+            lastFile = segment.file;
         }
     }
 
@@ -253,16 +281,15 @@ final class FeedStore {
 
     /** Publishes the durable blocks of {@code segment} after {@code afterMicros}. */
     void addRange(Segment segment, long afterMicros) {
-        boolean isNew = openSegments.add(segment);
+        openSegments.add(segment);
         segmentMap.addRange(Range.openClosed(afterMicros, segment.getRange().upperEndpoint()), segment);
-        if (isNew) {
-            publishedSegmentCount.incrementAndGet();
-        }
+        updateEnd(segment);
     }
 
     /** Subjects {@code segment} to retention. A further call updates its size. */
     synchronized void closeSegment(Segment segment) {
         openSegments.remove(segment);
+        endMicros = Math.max(endMicros, segment.getRange().upperEndpoint());
         closedBytes += segment.getByteCount() - closedSegments.getOrDefault(segment, 0L);
         closedSegments.put(segment, segment.getByteCount());
         if (segment.isSealed()) {
@@ -337,6 +364,7 @@ final class FeedStore {
             }
             updateBounds(current -> current.raiseFloor(oldest.getRange().upperEndpoint()));
             segmentMap.removeSegment(oldest);
+            unconfirmedRanges.removeRange(Range.atMost(oldest.getRange().upperEndpoint()));
             synchronized (deletionLock) {
                 oldest.deleteFiles();
                 forgetSegment(oldest);

@@ -43,6 +43,9 @@ final class FeedWriter {
             Thread.ofPlatform().daemon().name("feed-writer").unstarted(this::runSteps);
     private @Nullable SegmentAppender appender;
     private RangeSet<Long> disputedRanges = ImmutableRangeSet.of();
+    /** The end of what earlier processes have written, until the checkpoint's rank is known. */
+    private RangeSet<Long> inheritedTail = ImmutableRangeSet.of();
+
     private volatile long writtenMicros;
     private volatile long progressNanos;
     private volatile @Nullable FeedStore store;
@@ -139,15 +142,23 @@ final class FeedWriter {
             openStore.setPacksChanges(packsChanges);
             store = openStore;
             if (appender == null) {
-                appender = new SegmentAppender(openStore);
+                appender = new SegmentAppender(openStore, true);
             }
             if (hasDiverged) {
                 openStore.markDiverged();
                 return;
             }
+            disputeMarker.updateInnerFile();
             // Writing the changes takes far less space than keeping the log for them.
             appender.setUsesReserve(logDisk.getLevel().hasReached(DiskSpace.Level.LOW));
             long headMicros = recent.getHeadMicros();
+            if (headMicros > 0 && !inheritedTail.isEmpty()) {
+                // A peer's snapshot can end the replay before it has replaced these results.
+                openStore
+                        .getUnconfirmedRanges()
+                        .addRanges(inheritedTail.subRangeSet(Range.greaterThan(recent.getFirstMicros())));
+                inheritedTail = ImmutableRangeSet.of();
+            }
             applyRetention(openStore);
             while (isWriteDue(headMicros, isLast)) {
                 writeBlocks(appender, headMicros);
@@ -156,6 +167,7 @@ final class FeedWriter {
             if (disputeMarker.needsRewrite() && areDisputedRangesReplaced(openStore)) {
                 disputeMarker.finishRewrite();
             }
+            openStore.getUnconfirmedRanges().saveRanges();
             openStore.saveBounds();
             openStore.saveEnd();
             addCapacities(openStore.saveCapacities(getCapacities()));
@@ -176,6 +188,7 @@ final class FeedWriter {
             // No change is durable before the store is open, so the floor of the memory is still the checkpoint's rank.
             disputedRanges = newStore.getSegmentMap().removeRanksAfter(recent.getFloorMicros());
         }
+        inheritedTail = UnconfirmedRanges.selectTail(newStore.getSegmentMap().getCoverage());
         return newStore;
     }
 

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,24 +24,51 @@ final class GapFiller {
 
     private final FeedStore store;
     private final BooleanSupplier isStopping;
+    private final UnaryOperator<RangeSet<Long>> selectDoubtfulRanges;
 
-    GapFiller(FeedStore store, BooleanSupplier isStopping) {
+    /** @param selectDoubtfulRanges returns the part of a peer's coverage in which an unconfirmed copy must be replaced later */
+    GapFiller(FeedStore store, BooleanSupplier isStopping, UnaryOperator<RangeSet<Long>> selectDoubtfulRanges) {
         this.store = store;
         this.isStopping = isStopping;
+        this.selectDoubtfulRanges = selectDoubtfulRanges;
     }
 
-    /** Copies the latest slice of {@code gaps} that a peer has. Returns false if none has delivered one. */
+    /** Copies the latest slice of {@code gaps} that a peer has, confirmed if possible. Returns false if none has delivered one. */
     boolean fillSlice(RangeSet<Long> gaps, PeerReports reports, long headMicros) {
+        // A laggard needs the unconfirmed ranks too, since no quorum may exist without it.
+        return gaps.asDescendingSetOfRanges().stream()
+                .anyMatch(
+                        gap -> copySlice(gap, reports, headMicros, true) || copySlice(gap, reports, headMicros, false));
+    }
+
+    /** Replaces the unconfirmed ranks through {@code maxRankMicros} that a peer has confirmed. */
+    void replaceUnconfirmedRanges(PeerReports reports, long maxRankMicros) {
+        boolean hasCopied;
+        do {
+            hasCopied = store.findUnconfirmedRanges().subRangeSet(Range.atMost(maxRankMicros)).asRanges().stream()
+                    .anyMatch(range -> copySlice(range, reports, Long.MAX_VALUE, true));
+        } while (hasCopied && !isStopping.getAsBoolean());
+    }
+
+    private boolean copySlice(Range<Long> gap, PeerReports reports, long headMicros, boolean isConfirmed) {
         List<Map.Entry<FeedPeer, FeedPeer.Report>> sources =
                 new ArrayList<>(reports.reportsByPeer().entrySet());
         Collections.shuffle(sources);
-        for (Range<Long> gap : gaps.asDescendingSetOfRanges()) {
-            for (Map.Entry<FeedPeer, FeedPeer.Report> source : sources) {
-                Range<Long> slice =
-                        selectSlice(source.getValue().durableRanges().subRangeSet(gap), headMicros);
-                if (slice != null && copyRange(source.getKey(), slice)) {
-                    return true;
-                }
+        for (Map.Entry<FeedPeer, FeedPeer.Report> source : sources) {
+            FeedPeer.Report report = source.getValue();
+            RangeSet<Long> offeredRanges = isConfirmed ? report.findConfirmedRanges() : report.unconfirmedRanges();
+            Range<Long> slice = selectSlice(offeredRanges.subRangeSet(gap), headMicros);
+            if (slice == null) {
+                continue;
+            }
+            if (!isConfirmed) {
+                store.getUnconfirmedRanges()
+                        .addRanges(selectDoubtfulRanges
+                                .apply(report.durableRanges())
+                                .subRangeSet(slice));
+            }
+            if (copyRange(source.getKey(), slice, isConfirmed)) {
+                return true;
             }
         }
         return false;
@@ -60,9 +88,10 @@ final class GapFiller {
                 Math.max(last.lowerEndpoint(), last.upperEndpoint() - lengthMicros), last.upperEndpoint());
     }
 
-    private boolean copyRange(FeedPeer peer, Range<Long> range) {
-        try (var appender = new SegmentAppender(store)) {
+    private boolean copyRange(FeedPeer peer, Range<Long> range, boolean isConfirmed) {
+        try (var appender = new SegmentAppender(store, isConfirmed)) {
             store.checkFreeSpace();
+            store.getUnconfirmedRanges().saveRanges();
             try {
                 peer.fetchBlocks(range, new FeedPeer.BlockSink() {
                     private int blockCount;
@@ -82,7 +111,8 @@ final class GapFiller {
             } finally {
                 appender.sealSegment();
             }
-            return store.getSegmentMap().getCoverage().encloses(range);
+            return store.getSegmentMap().getCoverage().encloses(range)
+                    && !(isConfirmed && store.findUnconfirmedRanges().intersects(range));
         } catch (IOException exception) {
             LOGGER.debug("Cannot copy the ranks {} of the change feed from {}: {}", range, peer, exception.toString());
             return false;

@@ -26,6 +26,7 @@ final class RecentChanges {
     private long durableMicros;
     private long floorMicros;
     private long headMicros;
+    private long firstMicros;
     private long writtenMicros;
     private long otherBytes;
 
@@ -39,6 +40,9 @@ final class RecentChanges {
     }
 
     synchronized void addBlock(ChangeBlock block) {
+        if (headMicros == 0) {
+            firstMicros = block.afterMicros();
+        }
         if (block.afterMicros() != headMicros) {
             entriesByThrough.clear();
             floorMicros = block.afterMicros();
@@ -123,6 +127,11 @@ final class RecentChanges {
 
     synchronized long getFloorMicros() {
         return floorMicros;
+    }
+
+    /** Returns the rank of the checkpoint from which this process has started. */
+    synchronized long getFirstMicros() {
+        return firstMicros;
     }
 
     synchronized long getHeadMicros() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Range;
 import io.seatlog.command.ByteWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -25,6 +26,7 @@ final class SegmentAppender implements AutoCloseable {
             Segment segment, FileChannel channel, IndexBuilder index, TermCollector terms, long firstThroughMicros) {}
 
     private final FeedStore store;
+    private final boolean confirmsRanks;
     private final ChangeSchema schema;
     private final BlockPacker packer;
     private final ColumnCompressor compressor = new ColumnCompressor();
@@ -32,7 +34,9 @@ final class SegmentAppender implements AutoCloseable {
     private @Nullable OpenSegment current;
     private DiskSpace.Level stopLevel = DiskSpace.Level.LOW;
 
-    SegmentAppender(FeedStore store) {
+    /** @param confirmsRanks whether its blocks replace {@link UnconfirmedRanges} for good */
+    SegmentAppender(FeedStore store, boolean confirmsRanks) {
+        this.confirmsRanks = confirmsRanks;
         this.store = store;
         schema = store.getOptions().schemas().get();
         packer = new BlockPacker(schema);
@@ -120,6 +124,9 @@ final class SegmentAppender implements AutoCloseable {
         open.index.commitBlocks();
         open.segment.extendRange(open.index.readPageTable());
         store.addRange(open.segment, previousMicros);
+        if (confirmsRanks) {
+            store.getUnconfirmedRanges().removeRange(Range.openClosed(previousMicros, open.index.getThroughMicros()));
+        }
     }
 
     void sealSegment() throws IOException {

@@ -10,6 +10,7 @@ import io.seatlog.command.Epoch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica has the seconds 1 to 6, and its archive has them in two segments. */
 @Timeout(60)
@@ -198,21 +199,38 @@ class FeedArchiveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/advanced-backup-reads-disputed-feed.md", withExceptions = AssertionError.class)
+    void changeThatNoQuorumHasConfirmedIsNotCopied() throws Exception {
+        writeUnconfirmedWrongChange();
+
+        assertThat(updateArchive().missingRanges().asRanges()).isEmpty();
+
+        assertThat(readAllIds(archive)).isEqualTo(TestFeed.listExpectedIds(1, 6));
+    }
+
+    @Test
     void changeOfAReplicaThatLaterDivergesIsReplaced() throws Exception {
-        long wrongId = 123_456;
-        TestCommands.executeCommands(
-                replica.feed, 7 * SECOND - 1, List.of(TestCommands.TestCommand.createSuccessful(wrongId, new long[] {1
-                })));
-        replica.writeSeconds(7, 7);
-        updateArchive();
+        writeUnconfirmedWrongChange();
+        for (int run = 0; run < 2; run++) {
+            assertThat(updateArchive(replica, true).unconfirmedRanges().contains(7 * SECOND))
+                    .isTrue();
+            assertThat(readAllIds(archive)).contains(TestFeed.WRONG_ID);
+        }
         replica.close();
         replica = new TestFeed(directory.resolve("correct-feed"));
         replica.writeSeconds(1, 8);
+        replica.refusesBlocks = true;
+        assertThat(updateArchive().unconfirmedRanges().contains(7 * SECOND)).isTrue();
 
-        updateArchive();
+        replica.refusesBlocks = false;
+        assertThat(updateArchive().unconfirmedRanges().asRanges()).isEmpty();
 
-        assertThat(readAllIds(archive)).doesNotContain(wrongId);
+        assertThat(readAllIds(archive)).isEqualTo(TestFeed.listExpectedIds(1, 8));
+    }
+
+    private void writeUnconfirmedWrongChange() throws Exception {
+        replica.confirmedMicros = 6 * SECOND + SECOND / 2;
+        replica.addWrongChange(7);
+        replica.writeSeconds(7, 7);
     }
 
     @Test
@@ -228,19 +246,43 @@ class FeedArchiveTest {
                 .withMessageContaining("diverged");
     }
 
-    @Test
-    void deletedLastSegmentOfAReplicaIsNotTheEnd() throws Exception {
+    /** From second 4, the replay starts the last segment below the end of the previous one. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6})
+    void deletedLastSegmentOfAReplicaIsNotTheEnd(int checkpointSecond) throws Exception {
         Path feedDirectory = directory.resolve("feed");
         replica.close();
         replica = new TestFeed(feedDirectory);
-        replica.restoreSnapshot(6);
-        replica.writeSeconds(7, 7);
+        replica.restoreSnapshot(checkpointSecond);
+        for (int second = checkpointSecond + 1; second <= 7; second++) {
+            replica.writeSeconds(second, second);
+        }
         replica.close();
         assertThat(readAllIds(feedDirectory)).isEqualTo(TestFeed.listExpectedIds(1, 7));
 
         Path segment = findLastSegment(feedDirectory);
         Files.delete(segment);
         Files.deleteIfExists(Segment.getIndexPath(segment));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readAllIds(feedDirectory))
+                .withMessageContaining("lacks the changes after");
+    }
+
+    @Test
+    void retentionDoesNotHideOrFeignALostLastSegment() throws Exception {
+        Path feedDirectory = directory.resolve("feed");
+        replica.close();
+        replica = new TestFeed(feedDirectory, Long.MAX_VALUE, Duration.ofSeconds(3));
+        replica.restoreSnapshot(6);
+        replica.writeSeconds(7, 12);
+        replica.close();
+        assertThat(FeedStore.listSegmentFiles(feedDirectory)).hasSize(1);
+        assertThat(FeedDirectory.loadDirectory(feedDirectory, TestFeed.CLUSTER_ID, new TestCommands())
+                        .requireEndMicros())
+                .isGreaterThanOrEqualTo(12 * SECOND);
+
+        Files.delete(findLastSegment(feedDirectory));
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> readAllIds(feedDirectory))
@@ -256,7 +298,16 @@ class FeedArchiveTest {
                 .isThrownBy(() -> readAllIds(feedDirectory))
                 .withMessageContaining("are disputed");
 
-        replica.feed.setDisputed(false);
+        TestFeed.waitUntil(() -> Files.exists(feedDirectory.resolve(DisputeMarker.INNER_FILE)));
+        Path otherMountPoint = Files.createSymbolicLink(directory.resolve("mounted"), feedDirectory);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readAllIds(otherMountPoint))
+                .withMessageContaining("are disputed");
+
+        TestFeed.waitUntil(() -> {
+            replica.feed.setDisputed(false);
+            return Files.notExists(DisputeMarker.getMarkerPath(feedDirectory));
+        });
         assertThat(readAllIds(feedDirectory)).isEqualTo(TestFeed.listExpectedIds(1, 6));
     }
 
@@ -293,7 +344,12 @@ class FeedArchiveTest {
     }
 
     private FeedArchive.Update updateArchive(FeedPeer source) throws IOException {
-        return FeedArchive.updateArchive(archive, TestFeed.CLUSTER_ID, TestCommands::new, List.of(source), _ -> 0);
+        return updateArchive(source, false);
+    }
+
+    private FeedArchive.Update updateArchive(FeedPeer source, boolean copiesUnconfirmedEnd) throws IOException {
+        return FeedArchive.updateArchive(
+                archive, TestFeed.CLUSTER_ID, TestCommands::new, List.of(source), copiesUnconfirmedEnd, _ -> 0);
     }
 
     private static Path findLastSegment(Path feedDirectory) throws IOException {

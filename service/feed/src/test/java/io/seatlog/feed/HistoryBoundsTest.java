@@ -118,6 +118,7 @@ class HistoryBoundsTest {
                     TestFeed.CLUSTER_ID,
                     TestCommands::new,
                     List.of(laggard, early, late),
+                    false,
                     _ -> 0);
             assertThat(archive.missingRanges().asRanges()).isEmpty();
             assertThat(archive.coverage().span().lowerEndpoint()).isEqualTo(30 * SECOND);

@@ -24,10 +24,12 @@ import java.util.stream.LongStream;
 final class TestFeed implements FeedPeer, AutoCloseable {
     static final UUID CLUSTER_ID = new UUID(1, 2);
     static final int COMMANDS_PER_SECOND = 100;
+    static final long WRONG_ID = 123_456;
 
     final ChangeFeed feed;
     volatile boolean isReachable = true;
     volatile boolean refusesBlocks;
+    volatile long confirmedMicros = Long.MAX_VALUE;
 
     TestFeed(Path directory) {
         this(directory, Long.MAX_VALUE, Duration.ofDays(1));
@@ -72,6 +74,11 @@ final class TestFeed implements FeedPeer, AutoCloseable {
         }
     }
 
+    /** Adds {@link #WRONG_ID} to {@code second}, which must execute next. */
+    void addWrongChange(int second) {
+        TestCommands.executeCommands(feed, second * SECOND - 1, List.of(TestCommand.createSuccessful(WRONG_ID, 1)));
+    }
+
     /** Also evicts them from memory, by advancing the watermark slightly. */
     void writeSeconds(int firstSecond, int lastSecond) throws Exception {
         executeSeconds(firstSecond, lastSecond);
@@ -111,7 +118,8 @@ final class TestFeed implements FeedPeer, AutoCloseable {
     @Override
     public CompletableFuture<Report> requestReport(long neededMicros) {
         return isReachable
-                ? CompletableFuture.completedFuture(feed.createReport(neededMicros))
+                ? CompletableFuture.completedFuture(
+                        feed.createReport(neededMicros).withConfirmedMicros(confirmedMicros))
                 : CompletableFuture.failedFuture(new IOException("unreachable"));
     }
 

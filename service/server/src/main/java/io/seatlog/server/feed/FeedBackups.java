@@ -47,7 +47,8 @@ public final class FeedBackups {
      * @param missingSpans what the archive should have, and no replica has delivered
      * @param skippedSpans the gaps that preceded the archive's start
      * @param repairedSpans what was damaged, and has been copied again
-     * @param isCurrent whether the last span reaches every change that was acknowledged before the update started
+     * @param unconfirmedSpans what a later update replaces, since no quorum has confirmed its results
+     * @param isCurrent whether the confirmed spans reach every change that was acknowledged before the update started
      * @param failures why a replica has not answered, by its name
      */
     public record ArchiveSummary(
@@ -55,6 +56,7 @@ public final class FeedBackups {
             List<Span> missingSpans,
             List<Span> skippedSpans,
             List<Span> repairedSpans,
+            List<Span> unconfirmedSpans,
             long byteCount,
             boolean isCurrent,
             SortedMap<String, Status> failures) {}
@@ -85,12 +87,14 @@ public final class FeedBackups {
                 Maps.toMap(replicas, replica -> new GrpcFeedPeer(options, replica, eventLoops));
         try {
             var flusher = new FeedFlusher(options, peers);
-            flusher.waitForWrites();
+            // Without a quorum, unconfirmed changes are better than none.
+            boolean copiesUnconfirmedEnd = !flusher.waitForWrites();
             FeedArchive.Update update = FeedArchive.updateArchive(
                     directory,
                     clusterId,
                     InventorySchema::new,
                     flusher.listAnsweringPeers(),
+                    copiesUnconfirmedEnd,
                     flusher::findCompleteMicros);
             return new ArchiveSummary(
                     update.coverage().asRanges().stream()
@@ -101,8 +105,11 @@ public final class FeedBackups {
                     listSpans(update.missingRanges()),
                     listSpans(update.skippedRanges()),
                     listSpans(update.repairedRanges()),
+                    listSpans(update.unconfirmedRanges()),
                     update.byteCount(),
                     !update.coverage().isEmpty()
+                            && !update.unconfirmedRanges()
+                                    .contains(update.coverage().span().upperEndpoint())
                             && flusher.hasAcknowledgedChanges(update.completeTimes()
                                     .findCompleteMicros(update.coverage().span().upperEndpoint())),
                     ImmutableSortedMap.copyOfSorted(failures));

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Waits until some replica's feed disk has every change that was acknowledged before the wait started. */
+/** Waits until some replica's feed disk has every change that was acknowledged before the wait started, and a quorum has confirmed them. */
 final class FeedFlusher {
     /** A command executes only once its timestamp is at most this far ahead of a majority's clocks. */
     private static final long MAX_EXECUTION_LEAD_MICROS = 100_000;
@@ -30,6 +30,7 @@ final class FeedFlusher {
 
     private final CompleteTimes completeTimes = new CompleteTimes();
     private long endMicros;
+    private long confirmedMicros;
     private long startClusterMicros;
 
     FeedFlusher(GrpcFeedPeer.Options options, Map<ReplicaConfig, ? extends FeedPeer> peersByReplica) {
@@ -37,20 +38,22 @@ final class FeedFlusher {
         this.peersByReplica = new LinkedHashMap<>(peersByReplica);
     }
 
-    /** Gives up once the latest end of the disks has not advanced for the timeout. */
-    void waitForWrites() {
+    /** Returns false once the last confirmed rank on the disks has not advanced for the timeout. */
+    boolean waitForWrites() {
         long progressNanos = System.nanoTime();
         while (true) {
-            long previousEndMicros = endMicros;
+            long previousConfirmedMicros = confirmedMicros;
             long pollNanos = System.nanoTime();
             pollReplicas();
-            if (endMicros > previousEndMicros) {
+            if (confirmedMicros > previousConfirmedMicros) {
                 progressNanos = System.nanoTime();
             }
-            if (hasAcknowledgedChanges(findCompleteMicros(endMicros))
-                    || peersByReplica.isEmpty()
+            if (hasAcknowledgedChanges(findCompleteMicros(confirmedMicros))) {
+                return true;
+            }
+            if (peersByReplica.isEmpty()
                     || pollNanos - progressNanos > options.reportTimeout().toNanos()) {
-                return;
+                return false;
             }
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
@@ -79,6 +82,7 @@ final class FeedFlusher {
             if (report == null) {
                 peersByReplica.remove(replica);
             } else if (!report.durableRanges().isEmpty()) {
+                confirmedMicros = Math.max(confirmedMicros, report.findLastConfirmedMicros());
                 long rankMicros = report.durableRanges().span().upperEndpoint();
                 if (needsClusterTime || rankMicros > endMicros) {
                     FeedBlock block = fetchLastBlock(replica, rankMicros);

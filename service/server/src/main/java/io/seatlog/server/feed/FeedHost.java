@@ -12,6 +12,11 @@ public interface FeedHost {
         return false;
     }
 
+    /** Returns the timestamp through which a quorum is known to have its results. */
+    default long getConfirmedMicros() {
+        return Long.MAX_VALUE;
+    }
+
     /** Whether the process keeps up with the cluster, as far as it knows. */
     boolean isServing();
 

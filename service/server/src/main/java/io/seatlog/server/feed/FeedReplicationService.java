@@ -1,6 +1,6 @@
 package io.seatlog.server.feed;
 
-import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -17,7 +17,10 @@ import io.seatlog.feed.ChangeFeed;
 import io.seatlog.feed.FeedPeer;
 import io.seatlog.feed.MissingChangesException;
 import io.seatlog.server.submission.InvalidInputException;
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC service {@code FeedReplication}. */
@@ -25,6 +28,8 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
     private final UUID clusterId;
     private final FeedQueries queries;
     private final FeedStreams streams;
+    /** A confirmation is final, but the host forgets it in a new epoch. */
+    private final AtomicLong confirmedMicros = new AtomicLong();
 
     FeedReplicationService(UUID clusterId, FeedQueries queries, FeedStreams streams) {
         this.clusterId = clusterId;
@@ -36,7 +41,10 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
     public void getFeedReport(GetFeedReportRequest request, StreamObserver<FeedReport> responses) {
         try {
             checkClusterId(request.getClusterId());
-            FeedPeer.Report report = queries.feed.createReport(request.getNeededMicros());
+            FeedPeer.Report report = queries.feed
+                    .createReport(request.getNeededMicros())
+                    .withConfirmedMicros(
+                            confirmedMicros.accumulateAndGet(queries.host.getConfirmedMicros(), Math::max));
             var response = FeedReport.newBuilder()
                     .setDurableMicros(report.durableMicros())
                     .setIsPartial(true)
@@ -53,16 +61,20 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
                     response.setCapacities(
                             UnsafeByteOperations.unsafeWrap(report.capacities().encodeFrame()));
                 }
-                for (Range<Long> range : report.durableRanges().asRanges()) {
-                    response.addDurableBoundsMicros(range.lowerEndpoint())
-                            .addDurableBoundsMicros(range.upperEndpoint());
-                }
+                response.addAllDurableBoundsMicros(listBounds(report.durableRanges()))
+                        .addAllUnconfirmedBoundsMicros(listBounds(report.unconfirmedRanges()));
             }
             responses.onNext(response.build());
             responses.onCompleted();
         } catch (StatusException exception) {
             responses.onError(exception);
         }
+    }
+
+    private static List<Long> listBounds(RangeSet<Long> ranges) {
+        return ranges.asRanges().stream()
+                .flatMap(range -> Stream.of(range.lowerEndpoint(), range.upperEndpoint()))
+                .toList();
     }
 
     @Override

@@ -30,6 +30,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -156,26 +157,30 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
         return response.thenApply(GrpcFeedPeer::convertReport);
     }
 
-    private static Report convertReport(FeedReport report) {
+    private static ImmutableRangeSet<Long> decodeRanges(List<Long> boundsMicros) {
         ImmutableRangeSet.Builder<Long> ranges = ImmutableRangeSet.builder();
-        for (int index = 0; index < report.getDurableBoundsMicrosCount(); index += 2) {
-            ranges.add(
-                    Range.openClosed(report.getDurableBoundsMicros(index), report.getDurableBoundsMicros(index + 1)));
+        for (int index = 0; index < boundsMicros.size(); index += 2) {
+            ranges.add(Range.openClosed(boundsMicros.get(index), boundsMicros.get(index + 1)));
         }
+        return ranges.build();
+    }
+
+    private static Report convertReport(FeedReport report) {
         // Release 0.5.0 reports a disputed or unopened feed in this way.
         boolean isPartial = report.getIsPartial()
                 || (report.getDurableMicros() > 0
                         && report.getRecentFloorMicros() == 0
                         && report.getDurableBoundsMicrosCount() == 0);
         return new Report(
-                ranges.build(),
+                decodeRanges(report.getDurableBoundsMicrosList()),
                 report.getRecentFloorMicros(),
                 report.getDurableMicros(),
                 report.getIsRefusing(),
                 report.getStartMicros(),
                 isPartial,
                 report.getIsWriteFailing(),
-                decodeCapacities(report));
+                decodeCapacities(report),
+                decodeRanges(report.getUnconfirmedBoundsMicrosList()));
     }
 
     private static CapacityHistory decodeCapacities(FeedReport report) {

@@ -3,6 +3,7 @@ package io.seatlog.server.feed;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,12 @@ public record ReplicaFeedHost(
     public boolean hasDisputedResults() {
         LogStatus current = status.get();
         return current != null && current.hasDisputedResults();
+    }
+
+    @Override
+    public long getConfirmedMicros() {
+        LogStatus current = status.get();
+        return current == null ? 0 : current.metrics().getOrDefault(Metric.CONFIRMED_RESULTS_MICROS, 0L);
     }
 
     @Override

@@ -1,0 +1,88 @@
+package io.seatlog.feed;
+
+import static io.seatlog.feed.TestCommands.SECOND;
+import static io.seatlog.feed.TestFeed.listExpectedIds;
+import static io.seatlog.feed.TestFeed.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two feeds have the seconds 1 to 3. One has a wrong change in the last, which no quorum has confirmed. */
+@Timeout(30)
+class WrongChangeTest {
+    @TempDir
+    Path directory;
+
+    private TestFeed correct;
+    private TestFeed wrong;
+
+    @BeforeEach
+    void writeFeeds() throws Exception {
+        correct = new TestFeed(directory.resolve("correct"));
+        wrong = new TestFeed(directory.resolve("wrong"));
+        correct.writeSeconds(1, 3);
+        wrong.executeSeconds(1, 2);
+        wrong.addWrongChange(3);
+        wrong.writeSeconds(3, 3);
+        wrong.confirmedMicros = 2 * SECOND;
+    }
+
+    @AfterEach
+    void closeFeeds() {
+        correct.close();
+        wrong.close();
+    }
+
+    @Test
+    void laggardReplacesItsCopyAlsoAfterARestart() throws Exception {
+        try (var laggard = new TestFeed(directory.resolve("laggard"))) {
+            laggard.restoreSnapshot(3);
+            laggard.feed.setPeers(List.of(wrong), 2);
+            waitForCoverage(laggard);
+            assertThat(laggard.readSuccessfulIds(0)).contains(TestFeed.WRONG_ID);
+            assertThat(laggard.feed.createReport(0).findLastConfirmedMicros()).isEqualTo(2 * SECOND);
+        }
+        requireCorrection("laggard");
+    }
+
+    @Test
+    void snapshotThatEndsTheReplayEarlyDoesNotLeaveTheChange() throws Exception {
+        wrong.close();
+        try (var replica = new TestFeed(directory.resolve("wrong"))) {
+            replica.restoreSnapshot(1);
+            replica.executeSeconds(2, 2);
+            replica.restoreSnapshot(3);
+        }
+        requireCorrection("wrong");
+    }
+
+    @Test
+    void separateDiskOfADisputedReplicaIsNotUsedWithANewDataDirectory() throws Exception {
+        wrong.feed.setDisputed(true);
+        wrong.close();
+        Files.delete(DisputeMarker.getMarkerPath(directory.resolve("wrong")));
+
+        requireCorrection("wrong");
+    }
+
+    private void requireCorrection(String name) throws Exception {
+        try (var replica = new TestFeed(directory.resolve(name))) {
+            replica.restoreSnapshot(3);
+            replica.feed.setPeers(List.of(correct), 2);
+            waitForCoverage(replica);
+            waitUntil(() -> !replica.feed.createReport(0).unconfirmedRanges().contains(3 * SECOND));
+            assertThat(replica.readSuccessfulIds(0)).isEqualTo(listExpectedIds(1, 3));
+        }
+    }
+
+    private static void waitForCoverage(TestFeed replica) throws Exception {
+        waitUntil(() -> replica.feed.getCompleteThroughMicros() >= 3 * SECOND);
+    }
+}
