@@ -20,11 +20,8 @@ final class InstanceSumRecorder {
 
     private final Map<Integer, NavigableMap<Long, Entry>> entriesByMemberId = new HashMap<>();
 
-    /** Adds the sum of {@code resultCount} of the instance's {@code commandCount} results. Does nothing in cluster version 1, whose snapshots lack the sums. */
+    /** Adds the sum of {@code resultCount} of the instance's {@code commandCount} results. */
     void addResults(Epoch epoch, InstanceId id, int commandCount, int resultCount, long resultSum) {
-        if (epoch.clusterVersion() < Epoch.SECOND_CLUSTER_VERSION) {
-            return;
-        }
         NavigableMap<Long, Entry> entries = getEntries(epoch.getMemberId(id.coordinator()));
         entries.merge(
                 id.timestamp(),

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Epoch;
 import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.InstanceSums;
@@ -33,10 +34,10 @@ public record Snapshot(
         EpochState epochState,
         byte[] listenerState,
         List<byte[]> applierParts) {
-    /** Version 1 has no sums, version 2 no lineage, version 3 no retained sums, version 4 neither epoch nor listener, and version 5 no instance sums. */
+    /** Version 1 has no sums, version 2 no lineage, version 3 no retained sums, and version 4 neither epoch nor listener. In version 5, the instance sums are optional. */
     private static final int FORMAT_VERSION = 6;
-    /** What release 0.5.0 reads. */
-    private static final int FORMAT_VERSION_WITHOUT_INSTANCE_SUMS = 5;
+    /** What release 0.5.0 reads. It ignores the instance sums at the header's end. */
+    private static final int COMPATIBLE_FORMAT_VERSION = 5;
 
     private static final byte[] NO_STATE = {};
 
@@ -126,7 +127,10 @@ public record Snapshot(
     public List<byte[]> encodeParts() {
         var header = new ByteWriter(256);
         boolean hasInstanceSums = !retainedSums.instanceSums().sums().isEmpty();
-        header.writeVarint(hasInstanceSums ? FORMAT_VERSION : FORMAT_VERSION_WITHOUT_INSTANCE_SUMS);
+        header.writeVarint(
+                hasInstanceSums && epochState.clusterVersion() >= Epoch.SECOND_CLUSTER_VERSION
+                        ? FORMAT_VERSION
+                        : COMPATIBLE_FORMAT_VERSION);
         header.writeVarint(watermark);
         header.writeVarint(executedCommands.size());
         executedCommands.forEach((id, indexes) -> {
@@ -192,7 +196,7 @@ public record Snapshot(
         RetainedSums retainedSums = version <= 3 ? RetainedSums.EMPTY : RetainedSums.decodeRanges(header);
         EpochState epochState = version <= 4 ? EpochState.FIRST : EpochState.decodeSeals(header);
         byte[] listenerState = version <= 4 ? NO_STATE : header.readBytes(header.readCount());
-        if (version > FORMAT_VERSION_WITHOUT_INSTANCE_SUMS) {
+        if (version == FORMAT_VERSION || (version == COMPATIBLE_FORMAT_VERSION && header.getRemaining() > 0)) {
             retainedSums = retainedSums.withInstanceSums(InstanceSums.decodeSums(header));
         }
         return new Snapshot(

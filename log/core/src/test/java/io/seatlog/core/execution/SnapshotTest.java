@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SnapshotTest {
     /** Watermark 300, and commands 0 and 9 of coordinator 2's instance at 305. */
@@ -67,9 +69,13 @@ class SnapshotTest {
                         300, executed, ResultSums.createEmpty(250_000), new TreeMap<>(), List.of(APPLIER_PART)));
     }
 
-    @Test
-    void versionSixAddsInstanceSums() {
-        String hex = "06" + EPOCH_HEADER_HEX.substring(2) + "02" + "070a" + "ff".repeat(8) + "0105" + "00".repeat(8);
+    /** Release 0.5.0 must read a header of cluster version 1, and ignores its last bytes. */
+    @ParameterizedTest
+    @CsvSource({"05, 00", "06, 0202"})
+    void instanceSumsFollowTheFieldsOfVersionFive(String versionHex, String openingSealHex) {
+        // The opening seal precedes the closing seal and the listener's state.
+        String hex = versionHex + EPOCH_HEADER_HEX.substring(2, EPOCH_HEADER_HEX.length() - 6) + openingSealHex + "0000"
+                + "02" + "070a" + "ff".repeat(8) + "0105" + "00".repeat(8);
 
         Snapshot snapshot = decodeHeader(hex);
 

@@ -193,9 +193,6 @@ class DivergenceTest extends DivergenceScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "snapshots of cluster version 1 have no instance sums",
-            withExceptions = AssertionError.class)
     void replicaOfTheFirstClusterVersionThatCrashesBeforeTheCheckpointOfItsWrongResultStops() {
         startWithWrongAnswer(Epoch.FIRST_CLUSTER_VERSION);
         crashReplicas(R4);
