@@ -31,6 +31,7 @@ public final class OfflineEpochExecutor {
     private List<StoredHistory> histories = List.of();
     private Epoch epoch;
     private long watermark;
+    private ResultSums executedSums = ResultSums.createEmpty(0);
     /** The directories from which the state comes. */
     private List<String> sourceNames = List.of();
 
@@ -117,8 +118,12 @@ public final class OfflineEpochExecutor {
         // A snapshot of this epoch replaces the state of the earlier ones.
         historiesByEnd.forEach((endMicros, earlierHistories) ->
                 earlierHistories.forEach(earlier -> histories.forEach(later -> earlier.checkSumsOf(later, endMicros))));
+        if (continuesState) {
+            histories.forEach(later -> later.checkExecutedSums(executedSums, String.join(" and ", sourceNames)));
+        }
         var executor = new OfflineExecutor(histories);
         watermark = executor.executeInstances(applier, assumesIdlePeers);
+        executedSums = executor.getResultSums();
         undeterminedCommands.addAll(executor.listUndeterminedCommands());
         sourceNames = sources.stream().map(StoredEpochs::name).toList();
     }

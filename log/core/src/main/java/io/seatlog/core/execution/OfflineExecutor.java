@@ -2,6 +2,7 @@ package io.seatlog.core.execution;
 
 import com.google.common.primitives.Longs;
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.applier.OrderedBatch;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.Command;
@@ -10,6 +11,7 @@ import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.TimestampVector;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -62,6 +64,8 @@ public final class OfflineExecutor {
      * replicas have an intact log here, but old copies can have the same records as intact logs.
      */
     private final Selection assumed;
+
+    private final ResultAccumulator accumulator = new ResultAccumulator();
 
     /** @throws IllegalArgumentException if {@code histories} have forked, or one is too old to tell */
     public OfflineExecutor(List<StoredHistory> histories) {
@@ -125,16 +129,25 @@ public final class OfflineExecutor {
         if (latestSnapshot != null) {
             checkStates(applier, latestSnapshot);
             applier.restoreSnapshot(latestSnapshot.applierParts());
+            accumulator.restoreSnapshot(latestSnapshot);
         }
         (assumesIdlePeers ? assumed : determined)
-                .indexesByInstance.forEach(
-                        (id, selection) -> applier.applyBatch(getBatch(id), id.timestamp(), selection));
+                .indexesByInstance.forEach((id, selection) -> applier.applyBatches(
+                        List.of(new OrderedBatch(getBatch(id), id.timestamp(), selection)),
+                        false,
+                        (_, _, resultSum) -> accumulator.addSum(id.timestamp(), resultSum)));
         // A decided instance can wait for a later, undecided one.
         long watermark = decidedByCoordinator.stream()
                 .mapToLong(IntervalSet::getPrefixEnd)
                 .reduce(determined.watermark, Math::min);
         applier.expireResults(watermark);
+        accumulator.advanceWatermark(watermark);
         return watermark;
+    }
+
+    /** Returns the sums after {@link #executeInstances}. */
+    ResultSums getResultSums() {
+        return accumulator.getSums();
     }
 
     /** Overwrites the state of the new {@code applier}. Refusing these histories instead would refuse an idle cluster. */
@@ -147,6 +160,11 @@ public final class OfflineExecutor {
                 List<byte[]> stateParts = applier.captureStateMachineParts();
                 applier.restoreSnapshot(snapshot.applierParts());
                 history.checkEqualState(latest, stateParts, applier.captureStateMachineParts());
+            } else if (history.requiresResultComparison(latest)) {
+                applier.restoreSnapshot(initialParts);
+                var executor = new OfflineExecutor(List.of(history));
+                executor.executeInstances(applier, false);
+                latest.checkExecutedSums(executor.getResultSums(), history.name);
             }
         }
     }

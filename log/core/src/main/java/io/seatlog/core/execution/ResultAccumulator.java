@@ -36,7 +36,10 @@ final class ResultAccumulator {
     /** {@code resultSum} is that of {@code resultCount} of the instance's {@code commandCount} commands. */
     void addResults(Epoch epoch, InstanceId id, int commandCount, int resultCount, long resultSum) {
         instanceSums.addResults(epoch, id, commandCount, resultCount, resultSum);
-        long timestamp = id.timestamp();
+        addSum(id.timestamp(), resultSum);
+    }
+
+    void addSum(long timestamp, long resultSum) {
         if (timestamp > sums.origin()) {
             partialSums.merge(ResultSums.findCheckpoint(timestamp), resultSum, Long::sum);
         }

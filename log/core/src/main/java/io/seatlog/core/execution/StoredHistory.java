@@ -34,7 +34,7 @@ public final class StoredHistory {
     final List<IntervalSet> decidedByCoordinator;
     final Map<InstanceId, Proposal> proposals = new HashMap<>();
     final NavigableMap<InstanceId, TimestampVector> committedDeps = new TreeMap<>();
-    private final String name;
+    final String name;
 
     /** False if {@link #snapshot} is the state at the start of the epoch, computed from the logs. Its sums have no history. */
     private final boolean hasOwnSnapshot;
@@ -71,7 +71,7 @@ public final class StoredHistory {
         boolean hasOtherDecision = committedDeps.entrySet().stream()
                 .anyMatch(commit -> other.isDecided(commit.getKey())
                         && !commit.getValue().equals(other.committedDeps.get(commit.getKey())));
-        checkSameHistory(!hasOtherDecision, other);
+        checkSameHistory(!hasOtherDecision, name, other.name);
         checkSumsOf(other, other.getEndMicros());
     }
 
@@ -81,15 +81,39 @@ public final class StoredHistory {
      * @param endMicros the end of this epoch in the history of {@code other}, or {@link Long#MAX_VALUE}
      */
     void checkSumsOf(StoredHistory other, long endMicros) {
-        checkSameHistory(other.snapshot == null || !contradictsSums(other.snapshot.resultSums(), endMicros), other);
+        checkSameHistory(
+                other.snapshot == null || !contradictsSums(other.snapshot.resultSums(), endMicros), name, other.name);
     }
 
-    private void checkSameHistory(boolean isSame, StoredHistory other) {
+    /**
+     * Whether the last commit precedes the snapshot of {@code latest}, which only its sums show to include it. An entry there may
+     * stand for other commands of the same checkpoint.
+     */
+    boolean requiresResultComparison(StoredHistory latest) {
+        if (equals(latest) || !latest.hasOwnSnapshot || committedDeps.isEmpty() || isContainedIn(latest)) {
+            return false;
+        }
+        long timestamp = committedDeps.lastKey().timestamp();
+        return timestamp <= latest.getSnapshotWatermark()
+                && (snapshot == null || timestamp > snapshot.resultSums().through());
+    }
+
+    /** @param executedSums from an execution of the logs in {@code sourceName}, which the snapshot here must continue */
+    void checkExecutedSums(ResultSums executedSums, String sourceName) {
+        if (snapshot != null && hasOwnSnapshot) {
+            ResultSums sums = snapshot.resultSums();
+            long checkpoint =
+                    executedSums.raiseOrigin(sums.origin()).findDifference(sums.raiseOrigin(executedSums.origin()));
+            checkSameHistory(checkpoint == ResultSums.NO_CHECKPOINT, sourceName, name);
+        }
+    }
+
+    private static void checkSameHistory(boolean isSame, String name, String otherName) {
         checkArgument(
                 isSame,
                 "%s and %s have different histories; back up each alone, and compare the exports",
                 name,
-                other.name);
+                otherName);
     }
 
     /** The snapshot of {@code latest} replaces this history. Only an overlap of the two can show a fork. */

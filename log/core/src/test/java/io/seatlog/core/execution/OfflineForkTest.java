@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.applier.OrderedBatch;
 import io.seatlog.command.Batch;
 import io.seatlog.command.Epoch;
 import io.seatlog.core.message.Message;
@@ -17,11 +18,13 @@ import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.testing.HistoryStateMachine;
 import io.seatlog.core.testing.Request;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,55 @@ class OfflineForkTest {
 
         requireMerge(older, createHistory(createSnapshot(createSums(SALE), SALE)), SALE);
         requireRefusal(older, createHistory(createSnapshot(createSums())));
+    }
+
+    @Test
+    void rejectsCommitThatSharesItsCheckpointWithACommonOne() {
+        long commonMicros = SALE - 1000;
+        StoredHistory latest = createHistory(createSnapshot(createSums(commonMicros), commonMicros));
+
+        requireMerge(
+                createHistory(null, createCommit(commonMicros), createNops(commonMicros, END)), latest, commonMicros);
+        requireRefusal(
+                createHistory(
+                        null, createCommit(commonMicros), createCommit(SALE, commonMicros), createNops(SALE, END)),
+                latest);
+    }
+
+    /** The other directory has only a snapshot of the next epoch. */
+    @Test
+    void rejectsSuchACommitBeforeASeal() {
+        long commonMicros = SALE - 1000;
+        long sealMicros = SALE + 1000;
+        Epoch first = Epoch.createFirst(1, 0, 0);
+        var seal = new Seal(first.createSuccessor().withStartMicros(Seal.computeEndMicros(sealMicros)), Map.of());
+        var snapshot = new Snapshot(
+                LATEST_WATERMARK,
+                new TreeMap<>(),
+                createSums(commonMicros),
+                new TreeMap<>(),
+                RetainedSums.EMPTY,
+                new EpochState(seal, null),
+                new byte[0],
+                captureState(commonMicros));
+        var later = new StoredEpochs("later", snapshot, new TreeMap<>(Map.of(2L, List.of())));
+        Consumer<Boolean> mergeDirectories = hasSale -> {
+            List<Message> records = Stream.of(
+                            createCommit(commonMicros),
+                            hasSale ? createCommit(SALE, commonMicros) : createNops(commonMicros, SALE),
+                            createSealCommit(seal, sealMicros, SALE),
+                            createNops(sealMicros, END))
+                    .flatMap(Stream::of)
+                    .toList();
+            var stateMachine = new HistoryStateMachine();
+            new OfflineEpochExecutor(first, stateMachine, new CommandApplier(stateMachine, 60 * SECOND), false)
+                    .executeEpochs(List.of(new StoredEpochs("older", null, new TreeMap<>(Map.of(1L, records))), later));
+        };
+
+        mergeDirectories.accept(false);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> mergeDirectories.accept(true))
+                .withMessageContaining("have different histories");
     }
 
     @Test
@@ -99,15 +151,7 @@ class OfflineForkTest {
         var seal = new Seal(
                 Epoch.createFirst(1, 0, 0).createSuccessor().withStartMicros(Seal.computeEndMicros(sealMicros)),
                 Map.of());
-        Proposal proposal = new Proposal(
-                new InstanceId(0, sealMicros),
-                0,
-                TimestampVector.create(1, _ -> sealMicros),
-                new Batch(new byte[0], 0),
-                seal);
-        Message[] sealCommit = {new Message.Payload(proposal), new Message.Commit(proposal.id(), proposal.initialDeps())
-        };
-        StoredHistory older = createHistory(null, sealCommit, createNops(sealMicros, END));
+        StoredHistory older = createHistory(null, createSealCommit(seal, sealMicros, 0), createNops(sealMicros, END));
         StoredHistory sealed = createHistory(new Snapshot(
                 LATEST_WATERMARK,
                 new TreeMap<>(),
@@ -149,7 +193,24 @@ class OfflineForkTest {
     }
 
     private static Message[] createCommit(long timestamp) {
+        return createCommit(createProposal(timestamp));
+    }
+
+    private static Message[] createCommit(long timestamp, long previousTimestamp) {
         Proposal proposal = createProposal(timestamp);
+        return createCommit(new Proposal(proposal.id(), previousTimestamp, proposal.initialDeps(), proposal.batch()));
+    }
+
+    private static Message[] createSealCommit(Seal seal, long timestamp, long previousTimestamp) {
+        return createCommit(new Proposal(
+                new InstanceId(0, timestamp),
+                previousTimestamp,
+                TimestampVector.create(1, _ -> timestamp),
+                new Batch(new byte[0], 0),
+                seal));
+    }
+
+    private static Message[] createCommit(Proposal proposal) {
         return new Message[] {new Message.Payload(proposal), new Message.Commit(proposal.id(), proposal.initialDeps())};
     }
 
@@ -165,13 +226,19 @@ class OfflineForkTest {
                 Request.createBatch(List.of(new Request(Long.toString(timestamp), timestamp, 0, KEY))));
     }
 
+    /** Each timestamp must have its own checkpoint. */
     private static ResultSums createSums(long... timestamps) {
-        return ResultSums.createEmpty(0)
-                .appendEntries(
-                        Arrays.stream(timestamps)
-                                .mapToObj(timestamp -> new ResultSums.Entry(timestamp, timestamp))
-                                .toList(),
-                        LATEST_WATERMARK);
+        var applier = new CommandApplier(new HistoryStateMachine(), 60 * SECOND);
+        List<ResultSums.Entry> entries = new ArrayList<>();
+        for (long timestamp : timestamps) {
+            long previousSum = entries.isEmpty() ? 0 : entries.getLast().sum();
+            applier.applyBatches(
+                    List.of(new OrderedBatch(createProposal(timestamp).batch(), timestamp, null)),
+                    false,
+                    (_, _, sum) ->
+                            entries.add(new ResultSums.Entry(ResultSums.findCheckpoint(timestamp), previousSum + sum)));
+        }
+        return ResultSums.createEmpty(0).appendEntries(entries, LATEST_WATERMARK);
     }
 
     private static Snapshot createSnapshot(ResultSums sums, long... timestamps) {
