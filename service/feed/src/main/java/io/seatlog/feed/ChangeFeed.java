@@ -83,7 +83,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         if (!isStarted.get() && isStarted.compareAndSet(false, true)) {
             disputeMarker.loadMarker();
             sequencer.startThread();
-            writer.startThread();
+            writer.startThread(replicator::requestRepair);
             replicator.startThreads();
         }
     }

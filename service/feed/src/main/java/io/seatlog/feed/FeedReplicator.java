@@ -122,6 +122,12 @@ final class FeedReplicator {
         }
     }
 
+    /** Returns whether a peer offers the unreadable {@code rankMicros}. The filler starts at its next report. */
+    boolean requestRepair(long rankMicros) {
+        requestRound();
+        return reports.findOfferedRanges().contains(rankMicros);
+    }
+
     /** See {@link PeerReports#findReplicatedRanges}. */
     RangeSet<Long> getReplicatedRanges() {
         return replicatedRanges;

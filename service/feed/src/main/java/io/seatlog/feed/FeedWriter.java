@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,7 @@ final class FeedWriter {
     private volatile boolean hasDiverged;
     private volatile boolean hasNoCheckpoint;
     private volatile boolean packsChanges;
+    private volatile LongPredicate requestRepair = _ -> false;
 
     FeedWriter(FeedOptions options, RecentChanges recent, LogDiskMonitor logDisk, DisputeMarker disputeMarker) {
         this.disputeMarker = disputeMarker;
@@ -61,7 +63,9 @@ final class FeedWriter {
         this.recent = recent;
     }
 
-    void startThread() {
+    /** @param repairListener see {@link SegmentMap#setRepairListener} */
+    void startThread(LongPredicate repairListener) {
+        requestRepair = repairListener;
         progressNanos = System.nanoTime();
         thread.start();
     }
@@ -184,6 +188,7 @@ final class FeedWriter {
     private FeedStore openStore() throws IOException {
         var newStore = new FeedStore(options);
         newStore.getSegmentMap().enableReadTimeout();
+        newStore.getSegmentMap().setRepairListener(requestRepair);
         if (disputeMarker.needsRewrite()) {
             // No change is durable before the store is open, so the floor of the memory is still the checkpoint's rank.
             disputedRanges = newStore.getSegmentMap().removeRanksAfter(recent.getFloorMicros());

@@ -9,10 +9,12 @@ import com.google.common.collect.TreeRangeSet;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,9 @@ public final class SegmentMap {
 
     /** For one hand-off to a thread of {@link ReadTimeout}, which costs more than the search of a segment. */
     private static final long MAX_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** A peer's copy of a page takes a round trip for its report, one for the transfer, and three syncs. */
+    private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(2);
 
     public enum Direction {
         FORWARD,
@@ -43,6 +48,13 @@ public final class SegmentMap {
     private final RangeSet<Long> damagedRanges = TreeRangeSet.create();
 
     private volatile @Nullable ReadTimeout timeout;
+    private volatile LongPredicate requestRepair = _ -> false;
+    private long repairDeadlineNanos = System.nanoTime();
+
+    /** @param listener starts a copy of the unreadable rank, and returns false if no peer has it */
+    void setRepairListener(LongPredicate listener) {
+        requestRepair = listener;
+    }
 
     /** A replica must answer in time, while a tool can wait for a slow disk. */
     void enableReadTimeout() {
@@ -59,6 +71,7 @@ public final class SegmentMap {
         coverage.add(range);
         unreadableRanges.remove(range);
         damagedRanges.remove(range);
+        notifyAll();
     }
 
     /** Like {@link #addRange}, but other segments take precedence. */
@@ -128,6 +141,18 @@ public final class SegmentMap {
         return entry == null ? null : Map.entry(entry.getKey(), entry.getValue());
     }
 
+    /** Like {@link #findSegment}, but waits for the copy of a page that has just turned out to be unreadable. */
+    private synchronized Map.@Nullable Entry<Range<Long>, Segment> waitForSegment(long rankMicros) {
+        try {
+            while (unreadableRanges.get(rankMicros) != null && repairDeadlineNanos - System.nanoTime() > 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, repairDeadlineNanos - System.nanoTime());
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return findSegment(rankMicros);
+    }
+
     /** Returns changes that directly follow {@code cursorMicros}, or null if no segment has them. */
     public @Nullable ChangeBlock readBlock(long cursorMicros) {
         ChangeBlock page = readPage(cursorMicros + 1);
@@ -136,7 +161,11 @@ public final class SegmentMap {
 
     /** Returns the changes around {@code rankMicros}, or null if no segment has them. Damage turns into a gap. */
     public @Nullable ChangeBlock readPage(long rankMicros) {
-        Map.Entry<Range<Long>, Segment> entry = findSegment(rankMicros);
+        return readPage(rankMicros, true);
+    }
+
+    private @Nullable ChangeBlock readPage(long rankMicros, boolean canRetry) {
+        Map.Entry<Range<Long>, Segment> entry = waitForSegment(rankMicros);
         if (entry == null) {
             return null;
         }
@@ -147,8 +176,14 @@ public final class SegmentMap {
             return null;
         } catch (IOException exception) {
             handleReadFailure(entry.getValue(), rankMicros, exception);
-            return null;
+            if (!canRetry || !requestRepair.test(rankMicros)) {
+                return null;
+            }
         }
+        synchronized (this) {
+            repairDeadlineNanos = System.nanoTime() + REPAIR_TIMEOUT.toNanos();
+        }
+        return readPage(rankMicros, false);
     }
 
     long[] listPageEnds(long afterMicros, long throughMicros) {
@@ -181,7 +216,7 @@ public final class SegmentMap {
     @Nullable
     Candidates findCandidates(
             long rankMicros, Direction direction, long[] terms, long[] oldIndexTerms, long maxSearchNanos) {
-        Map.Entry<Range<Long>, Segment> first = findSegment(rankMicros);
+        Map.Entry<Range<Long>, Segment> first = waitForSegment(rankMicros);
         if (first == null) {
             return null;
         }

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 @Tag("slow")
@@ -193,6 +195,25 @@ class ChangeFeedTest {
             for (long id = 100; id < 110; id++) {
                 assertThat(listScannedIds(replica, id)).contains(id);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readThatFindsDamageIsAnsweredWithThePeersCopy(boolean isBackward) throws Exception {
+        try (TestFeed replica = openFeed("a")) {
+            replica.executeSeconds(1, 30);
+        }
+        try (TestFeed replica = openFeed("a");
+                TestFeed peer = openFeed("b")) {
+            peer.writeSeconds(1, 30);
+            replica.restoreSnapshot(30);
+            replica.feed.setPeers(List.of(peer), 1);
+            waitUntil(() -> replica.feed.collectStatistics().gapCount() == 0);
+            flipBit(findFirstSegment("a"), Segment.HEADER_BYTES + 20);
+
+            assertThat(isBackward ? listScannedIds(replica, 100) : replica.readSuccessfulIds(0))
+                    .contains(100L);
         }
     }
 
