@@ -42,6 +42,7 @@ class BackupFeedCommandTest {
         private final AtomicLong endMicros = new AtomicLong(100 * SECOND);
         private final long microsPerReport;
         private final boolean statesCompleteTime;
+        private long unconfirmedMicros;
 
         FakeFeed(long microsPerReport, boolean statesCompleteTime) {
             this.microsPerReport = microsPerReport;
@@ -50,9 +51,14 @@ class BackupFeedCommandTest {
 
         @Override
         public void getFeedReport(GetFeedReportRequest request, StreamObserver<FeedReport> responses) {
+            long rankMicros = endMicros.getAndAdd(microsPerReport);
             responses.onNext(FeedReport.newBuilder()
                     .addDurableBoundsMicros(0)
-                    .addDurableBoundsMicros(endMicros.getAndAdd(microsPerReport))
+                    .addDurableBoundsMicros(rankMicros)
+                    .addAllUnconfirmedBoundsMicros(
+                            unconfirmedMicros == 0
+                                    ? List.of()
+                                    : List.of(Math.max(0, rankMicros - unconfirmedMicros), rankMicros))
                     .build());
             responses.onCompleted();
         }
@@ -86,6 +92,31 @@ class BackupFeedCommandTest {
 
         requireSuccess(result);
         assertThat(result.parseJson().at("/ranges/0/throughMs").asLong()).isGreaterThan(CLUSTER_MICROS / 1000);
+    }
+
+    @Test
+    void waitsForTheConfirmationAndCopiesNothingLater() throws IOException {
+        var feed = new FakeFeed(SECOND, true);
+        feed.unconfirmedMicros = 3 * SECOND;
+
+        CliResult result = runBackupFeed(feed, new FakeFeed(0, true));
+
+        requireSuccess(result);
+        assertThat(result.parseJson().at("/ranges/0/throughMs").asLong())
+                .isBetween(CLUSTER_MICROS / 1000, (feed.endMicros.get() - 4 * SECOND) / 1000);
+    }
+
+    @Test
+    void copiesUnconfirmedChangesAndFailsWithoutAQuorum() throws IOException {
+        var feed = new FakeFeed(0, true);
+        feed.endMicros.set(110 * SECOND);
+        feed.unconfirmedMicros = Long.MAX_VALUE;
+
+        CliResult result = runBackupFeed(feed, new FakeFeed(0, true));
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(result.errors()).contains("no quorum has confirmed");
+        assertThat(result.parseJson().at("/ranges/0/throughMs").asLong()).isEqualTo(109_999);
     }
 
     /** The replicas after the last of {@code feeds} are down. */

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The work of commands, reads and cleanup steps, once clients have accumulated many carts. */
 class BoundedWorkTest extends CatalogDriver {
@@ -154,7 +155,18 @@ class BoundedWorkTest extends CatalogDriver {
 
     @Test
     void cartsWhoseIdsShareAConflictKeyRarelyShareAnEntrysHash() {
-        long[] cartIds = LongStream.range(0, 20_000)
+        assertFewMatches(20_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/unbounded-work.md#what-remains", withExceptions = AssertionError.class)
+    void halfAMillionSuchCartsRarelyShareAnEntrysHash() {
+        assertFewMatches(1_000_000);
+    }
+
+    /** Half of {@code candidateCount} IDs are valid. */
+    private void assertFewMatches(int candidateCount) {
+        long[] cartIds = LongStream.range(0, candidateCount)
                 .map(lowBits -> divideWord(12_345L << 34 | lowBits, 0xD6E8FEB86659FD93L))
                 .map(mixed -> divideWord(mixed ^ (mixed >>> 32), 0x9E3779B97F4A7C15L))
                 .filter(cartId -> cartId > 0)
@@ -162,7 +174,7 @@ class BoundedWorkTest extends CatalogDriver {
         assertThat(LongStream.of(cartIds).map(CatalogKeys::getCartKey).distinct())
                 .hasSize(1);
 
-        CartStore store = new CatalogTables(CART_COUNT, () -> {}).carts.store;
+        CartStore store = new CatalogTables(Math.max(CART_COUNT, candidateCount), () -> {}).carts.store;
         var cart = new Cart();
         for (long cartId : cartIds) {
             cart.startHold(cartId, cartId, nowMs, nowMs + TTL_MS, 0);

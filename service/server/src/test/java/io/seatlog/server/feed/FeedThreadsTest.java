@@ -17,7 +17,11 @@ import io.seatlog.api.WatchRequest;
 import io.seatlog.command.LogStatus;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.seats.SeatOperation;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -94,6 +98,41 @@ class FeedThreadsTest {
             assertThat(received.await(30, TimeUnit.SECONDS))
                     .as("a consumer's cursor")
                     .isTrue();
+        }
+    }
+
+    @Test
+    void streamWhoseOwnReadHangsEnds(@TempDir Path directory) throws Exception {
+        var status = new LogStatus(LogStatus.State.SERVING, List.of(), Map.of(), List.of());
+        var host = new ReplicaFeedHost(() -> status, () -> NOW_MICROS, () -> NOW_MICROS, () -> NOW_MICROS, () -> 0);
+        ClusterConfig config = ClusterConfig.create(List.of(new ReplicaConfig("sydney", "127.0.0.1", 1, 2, 3)));
+        try (var replica = new FeedFixture(directory, 0);
+                var services = new FeedServices(config, replica.feed, host, () -> 10)) {
+            replica.executeCommand(FeedFixture.SECOND, SeatOperation.HOLD, 1, 1);
+            replica.moveToDisk(FeedFixture.SECOND);
+            // A later day closes the first segment.
+            replica.advanceWatermark(NOW_MICROS);
+            while (replica.feed.getDurableMicros() < NOW_MICROS) {
+                Thread.sleep(5);
+            }
+            // Opening a named pipe blocks until it has a writer.
+            Path pipe = directory.resolve("pipe");
+            assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                    .isZero();
+            Path segment =
+                    Files.move(pipe, directory.resolve("feed/000000000001.segment"), StandardCopyOption.ATOMIC_MOVE);
+            var outputs = new CountDownLatch(2);
+
+            startCall(
+                    services,
+                    ChangeFeedGrpc.getWatchMethod(),
+                    WatchRequest.newBuilder().setFromOldest(true).build(),
+                    outputs::countDown);
+
+            assertThat(outputs.await(30, TimeUnit.SECONDS))
+                    .as("the first cursor and the stream's end")
+                    .isTrue();
+            new RandomAccessFile(segment.toFile(), "rw").close();
         }
     }
 
