@@ -52,7 +52,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     private volatile boolean isSequencerFull;
     private volatile boolean isFullForRetries;
     private volatile boolean isStopping;
-    private volatile boolean hasCaughtUp;
+    private volatile @Nullable FeedStore caughtUpStore;
     private volatile long firstHeadMicros;
     private volatile long executedMicros;
     private volatile long borrowedBytes;
@@ -74,7 +74,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         sequencer = new SequencerThread(changeSequencer, this::waitForCapacity);
         logDisk = new LogDiskMonitor(options);
         disputeMarker = new DisputeMarker(options);
-        writer = new FeedWriter(options, recent, logDisk, disputeMarker);
+        writer = new FeedWriter(options, recent, logDisk, disputeMarker, this::recountCopies);
         replicator = new FeedReplicator(recent, writer, () -> logDisk.updateLevel(isLogStalled()));
     }
 
@@ -95,6 +95,10 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
      */
     public synchronized void setPeers(List<FeedPeer> peers, int copyCount) {
         replicator.setPeers(peers, copyCount);
+        recountCopies();
+    }
+
+    private synchronized void recountCopies() {
         recent.resetDurableRank(releasedMicros);
     }
 
@@ -105,7 +109,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     public synchronized void prepareRemoval() {
         if (getCompleteThroughMicros() >= recent.getHeadMicros() - MAX_WRITE_LAG_MICROS) {
             removalEndNanos = System.nanoTime() + REMOVAL_DURATION.toNanos();
-            recent.resetDurableRank(releasedMicros);
+            recountCopies();
         }
     }
 
@@ -497,13 +501,13 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     }
 
     /** An empty disk has no gap until the replica learns what it lacks. */
-    private boolean checkCaughtUp() {
-        if (!hasCaughtUp
+    private boolean checkCaughtUp(@Nullable FeedStore store) {
+        if (store != caughtUpStore
                 && recent.getHeadMicros() > 0
                 && getCompleteThroughMicros() >= Math.max(1, replicator.getFirstDurableMicros())) {
-            hasCaughtUp = true;
+            caughtUpStore = store;
         }
-        return hasCaughtUp;
+        return store != null && store == caughtUpStore;
     }
 
     /** Whether a peer's snapshot waits for changes that neither this feed nor enough peers are known to have. */
@@ -526,7 +530,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
                 options.maxDiskBytes(),
                 Math.max(0, headMicros - (oldestMicros > 0 ? oldestMicros : firstMicros)),
                 Math.max(0, headMicros - Math.max(getDurableMicros(), firstMicros)),
-                Math.max(gaps.asRanges().size(), checkCaughtUp() ? 0 : 1));
+                Math.max(gaps.asRanges().size(), checkCaughtUp(store) ? 0 : 1));
     }
 
     /** Writes what the replica has executed. Close the replica first. */

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -63,6 +64,7 @@ final class FeedStore {
 
     private long closedBytes;
     private volatile boolean hasIgnoredBlocks;
+    private boolean isRetired;
     private volatile boolean packsChanges;
 
     /** The caller must hold the lock of the data directory. Works on a full or read-only disk, and with unreadable segments. */
@@ -273,8 +275,42 @@ final class FeedStore {
         diskSpace.checkAbove(DiskSpace.Level.LOW);
     }
 
+    /** Whether the directory has been emptied or unmounted, or another disk is mounted there. Only the thread of the retention may call it. */
+    boolean isDirectoryReplaced() throws IOException {
+        List<Segment> samples = new ArrayList<>(openSegments);
+        synchronized (this) {
+            if (!closedSegments.isEmpty()) {
+                samples.add(closedSegments.firstKey());
+                samples.add(closedSegments.lastKey());
+            }
+        }
+        for (Segment segment : samples) {
+            if (segment.isFileMissing()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Allows no further segment, and returns the number of the last. A transfer may still write the index of that. */
+    synchronized long retireStore() {
+        isRetired = true;
+        return lastSegmentNumber.get();
+    }
+
+    void skipSegmentNumbers(long throughNumber) {
+        lastSegmentNumber.accumulateAndGet(throughNumber, Math::max);
+    }
+
+    private synchronized long allocateSegmentNumber() throws IOException {
+        if (isRetired) {
+            throw new IOException(options.directory() + " has been replaced");
+        }
+        return lastSegmentNumber.incrementAndGet();
+    }
+
     Path allocateSegmentPath() throws IOException {
-        Path file = options.directory().resolve(Segment.formatFileName(lastSegmentNumber.incrementAndGet()));
+        Path file = options.directory().resolve(Segment.formatFileName(allocateSegmentNumber()));
         Files.deleteIfExists(Segment.getIndexPath(file));
         return file;
     }

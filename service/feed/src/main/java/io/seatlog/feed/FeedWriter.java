@@ -5,6 +5,8 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,7 @@ final class FeedWriter {
     private final RecentChanges recent;
     private final LogDiskMonitor logDisk;
     private final DisputeMarker disputeMarker;
+    private final Runnable onStoreClosed;
     private final StepTimer timer = new StepTimer();
     private final AtomicLong requestedMicros = new AtomicLong();
     private final AtomicReference<CapacityHistory> capacities = new AtomicReference<>(CapacityHistory.EMPTY);
@@ -47,6 +50,11 @@ final class FeedWriter {
     /** The end of what earlier processes have written, until the checkpoint's rank is known. */
     private RangeSet<Long> inheritedTail = ImmutableRangeSet.of();
 
+    /** Negative until the first store is open. */
+    private long checkpointMicros = -1;
+
+    private long lastSegmentNumber;
+    private boolean wasSeparateDisk;
     private volatile long writtenMicros;
     private volatile long progressNanos;
     private volatile @Nullable FeedStore store;
@@ -56,7 +64,13 @@ final class FeedWriter {
     private volatile boolean packsChanges;
     private volatile LongPredicate requestRepair = _ -> false;
 
-    FeedWriter(FeedOptions options, RecentChanges recent, LogDiskMonitor logDisk, DisputeMarker disputeMarker) {
+    FeedWriter(
+            FeedOptions options,
+            RecentChanges recent,
+            LogDiskMonitor logDisk,
+            DisputeMarker disputeMarker,
+            Runnable onStoreClosed) {
+        this.onStoreClosed = onStoreClosed;
         this.disputeMarker = disputeMarker;
         this.logDisk = logDisk;
         this.options = options;
@@ -78,7 +92,7 @@ final class FeedWriter {
         }
     }
 
-    /** Returns null until the directory has been read. */
+    /** Returns null until the directory has been read, also after its disk has been replaced. */
     @Nullable
     FeedStore getStore() {
         return store;
@@ -142,6 +156,10 @@ final class FeedWriter {
                 // The checkpoint's rank is not known yet.
                 return;
             }
+            FeedStore previousStore = store;
+            if (previousStore != null && previousStore.isDirectoryReplaced()) {
+                closeStore(previousStore);
+            }
             FeedStore openStore = store != null ? store : openStore();
             openStore.setPacksChanges(packsChanges);
             store = openStore;
@@ -185,16 +203,50 @@ final class FeedWriter {
         }
     }
 
-    private FeedStore openStore() throws IOException {
-        var newStore = new FeedStore(options);
-        newStore.getSegmentMap().enableReadTimeout();
-        newStore.getSegmentMap().setRepairListener(requestRepair);
-        if (disputeMarker.needsRewrite()) {
-            // No change is durable before the store is open, so the floor of the memory is still the checkpoint's rank.
-            disputedRanges = newStore.getSegmentMap().removeRanksAfter(recent.getFloorMicros());
+    /** Until another store is open, this feed counts as no copy. */
+    private void closeStore(FeedStore replacedStore) throws IOException {
+        LOGGER.warn("{} lacks segments that it had, so it is read again", options.directory());
+        store = null;
+        lastSegmentNumber = replacedStore.retireStore();
+        recent.setWrittenMicros(0);
+        onStoreClosed.run();
+        SegmentAppender replacedAppender = appender;
+        appender = null;
+        if (replacedAppender != null) {
+            replacedAppender.close();
         }
-        inheritedTail = UnconfirmedRanges.selectTail(newStore.getSegmentMap().getCoverage());
+    }
+
+    private FeedStore openStore() throws IOException {
+        // The changes would vanish below the next mount.
+        if (wasSeparateDisk && !isSeparateDisk()) {
+            throw new IOException(
+                    "its disk is no longer mounted; mount one, or restart the replica to use the disk of the log");
+        }
+        var newStore = new FeedStore(options);
+        newStore.skipSegmentNumbers(lastSegmentNumber);
+        SegmentMap segments = newStore.getSegmentMap();
+        segments.enableReadTimeout();
+        segments.setRepairListener(requestRepair);
+        if (checkpointMicros < 0) {
+            // No change is durable before the first store is open, so the floor of the memory is still the checkpoint's
+            // rank.
+            checkpointMicros = recent.getFloorMicros();
+            inheritedTail = UnconfirmedRanges.selectTail(segments.getCoverage());
+        }
+        if (disputeMarker.needsRewrite()) {
+            disputedRanges = segments.removeRanksAfter(checkpointMicros);
+        }
+        wasSeparateDisk = isSeparateDisk();
+        Range<Long> keptRange = segments.getCoverage().rangeContaining(recent.getFloorMicros() + 1);
+        writtenMicros = keptRange == null ? 0 : Math.min(writtenMicros, keptRange.upperEndpoint());
+        recent.setWrittenMicros(writtenMicros);
         return newStore;
+    }
+
+    private boolean isSeparateDisk() throws IOException {
+        Path directory = options.directory().toAbsolutePath();
+        return !Files.getFileStore(directory).equals(Files.getFileStore(directory.resolveSibling("")));
     }
 
     private boolean areDisputedRangesReplaced(FeedStore openStore) {

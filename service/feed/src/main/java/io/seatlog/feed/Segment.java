@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,6 +39,7 @@ final class Segment {
     private volatile SegmentIndex index;
     private volatile Range<Long> range;
     private volatile long byteCount;
+    private volatile long endOffset;
 
     /** @param packingSchema null unless the blocks are packed */
     Segment(Path file, SegmentIndex index, @Nullable ChangeSchema packingSchema) throws IOException {
@@ -46,7 +48,8 @@ final class Segment {
         this.index = index;
         PageTable table = index.readPageTable();
         range = Range.openClosed(table.ranks()[0], table.getThroughMicros());
-        byteCount = table.getEndOffset() + (index instanceof IndexFile(Path indexFile) ? Files.size(indexFile) : 0);
+        endOffset = table.getEndOffset();
+        byteCount = endOffset + (index instanceof IndexFile(Path indexFile) ? Files.size(indexFile) : 0);
     }
 
     static String formatFileName(long number) {
@@ -169,7 +172,18 @@ final class Segment {
 
     void extendRange(PageTable table) {
         range = Range.openClosed(table.ranks()[0], table.getThroughMicros());
-        byteCount = table.getEndOffset();
+        endOffset = table.getEndOffset();
+        byteCount = endOffset;
+    }
+
+    /** Whether the path no longer leads to the blocks that were written. */
+    boolean isFileMissing() throws IOException {
+        long writtenBytes = endOffset;
+        try {
+            return Files.size(file) < writtenBytes && !isSealed();
+        } catch (NoSuchFileException _) {
+            return true;
+        }
     }
 
     /** After a crash of the process, the blocks may be in the page cache only. */

@@ -62,6 +62,11 @@ final class SegmentAppender implements AutoCloseable {
         current = open;
         try {
             store.getDiskSpace().checkAbove(stopLevel);
+        } catch (IOException exception) {
+            open.index.discardUncommittedBlocks();
+            throw exception;
+        }
+        try {
             frame.truncate(0);
             frame.writeUnsigned(0, Frames.HEADER_BYTES);
             BlockCodec.writeContent(prepareParts(parts, open), compressor, frame);
@@ -69,8 +74,21 @@ final class SegmentAppender implements AutoCloseable {
             FeedFiles.writeBytes(open.channel, open.index.getEndOffset(), frame.getArray(), frame.getLength());
             open.index.addBlock(open.terms.listHashes(), throughMicros, frame.getLength());
         } catch (IOException | RuntimeException exception) {
-            open.index.discardUncommittedBlocks();
+            abandonSegment(open, exception);
             throw exception;
+        }
+    }
+
+    /** Its descriptor may belong to a file system that has failed, and keeps that from being mounted again. */
+    private void abandonSegment(OpenSegment open, Exception cause) {
+        open.index.discardUncommittedBlocks();
+        try {
+            close();
+            if (open.segment.getRange().isEmpty()) {
+                open.segment.deleteFiles();
+            }
+        } catch (IOException exception) {
+            cause.addSuppressed(exception);
         }
     }
 
@@ -117,7 +135,7 @@ final class SegmentAppender implements AutoCloseable {
             open.channel.force(false);
         } catch (IOException exception) {
             // The kernel may have marked the pages as clean, so only writing them again makes them durable.
-            open.index.discardUncommittedBlocks();
+            abandonSegment(open, exception);
             throw exception;
         }
         long previousMicros = open.segment.getRange().upperEndpoint();

@@ -49,11 +49,17 @@ final class FaultyDisk extends FileSystemProvider {
 
     volatile boolean isReadOnly;
     volatile boolean isHung;
+    /** Whether all directories are on one file system. */
+    volatile boolean isUnmounted;
+    /** A channel of another mount cannot write. */
+    volatile int mountNumber;
+
     volatile Duration syncDelay = Duration.ZERO;
     volatile long usableBytes = TOTAL_BYTES;
     /** Takes the file's name. */
     volatile Predicate<String> isUnreadable = _ -> false;
 
+    private final FileStore rootStore = new FaultyStore();
     private final FileSystem fileSystem = new FaultyFileSystem();
 
     Path wrapPath(Path path) {
@@ -165,7 +171,7 @@ final class FaultyDisk extends FileSystemProvider {
 
     @Override
     public FileStore getFileStore(Path path) {
-        return new FaultyStore();
+        return isUnmounted ? rootStore : new FaultyStore();
     }
 
     @Override
@@ -221,6 +227,7 @@ final class FaultyDisk extends FileSystemProvider {
     private final class FaultyChannel extends FileChannel {
         private final FileChannel channel;
         private final String fileName;
+        private final int channelMountNumber = mountNumber;
 
         FaultyChannel(FileChannel channel, String fileName) {
             this.channel = channel;
@@ -249,6 +256,9 @@ final class FaultyDisk extends FileSystemProvider {
         @Override
         public int write(ByteBuffer source, long position) throws IOException {
             checkWritable();
+            if (channelMountNumber != mountNumber) {
+                throw new IOException("Input/output error");
+            }
             if (usableBytes < source.remaining()) {
                 throw new IOException("No space left on device");
             }

@@ -216,6 +216,59 @@ class FeedDiskFaultTest {
     }
 
     @Test
+    void writingResumesAfterTheDiskIsMountedAgain() throws Exception {
+        try (TestFeed replica = startFaultyFeed("a")) {
+            replica.writeSeconds(1, 10);
+
+            disk.mountNumber = 1;
+            replica.writeSeconds(11, 12);
+
+            waitUntil(() -> replica.feed.getWriteFailure() == null);
+            assertThat(replica.readSuccessfulIds(0)).isEqualTo(listExpectedIds(1, 12));
+        }
+    }
+
+    @Test
+    void diskThatIsReplacedUnderARunningFeedCountsAsNoCopyUntilItHasTheHistory() throws Exception {
+        try (TestFeed replica = startFaultyFeed("a");
+                var peer = new TestFeed(directory.resolve("b"))) {
+            peer.writeSeconds(1, 12);
+            peer.refusesBlocks = true;
+            replica.feed.setPeers(List.of(peer), 2);
+            replica.writeSeconds(1, 10);
+            replica.executeSeconds(11, 12);
+            waitUntil(() ->
+                    replica.feed.collectStatistics().gapCount() == 0 && replica.feed.requestDurability(12 * SECOND));
+
+            disk.isUnmounted = true;
+            Files.move(directory.resolve("a"), directory.resolve("old-disk"));
+            Files.createDirectory(directory.resolve("a"));
+            waitUntil(() -> replica.feed.getWriteFailure() != null);
+            assertThat(directory.resolve("a")).isEmptyDirectory();
+            assertIncomplete(replica);
+
+            disk.isUnmounted = false;
+            replica.executeSeconds(13, 13);
+            waitUntil(() -> replica.feed.getWriteFailure() == null);
+            assertIncomplete(replica);
+
+            peer.refusesBlocks = false;
+            waitUntil(() -> replica.feed.collectStatistics().gapCount() == 0);
+        }
+        try (TestFeed replica = startFaultyFeed("a")) {
+            replica.restoreSnapshot(12);
+            waitForChanges(replica, 12);
+        }
+    }
+
+    private static void assertIncomplete(TestFeed replica) {
+        assertThat(replica.feed.collectStatistics().gapCount()).isPositive();
+        assertThat(replica.feed.getCompleteThroughMicros()).isZero();
+        assertThat(replica.feed.createReport(0).durableRanges().contains(SECOND))
+                .isFalse();
+    }
+
+    @Test
     void hungDiskIsReportedAndFailsOnlyTheReadsThatNeedIt() throws Exception {
         try (TestFeed replica = startFaultyFeed("a")) {
             replica.writeSeconds(1, 10);
