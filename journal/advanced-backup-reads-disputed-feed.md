@@ -4,9 +4,8 @@
 
 **Cause.** The tool checked for the marker of a divergence, but not for [that of a dispute](disputed-results-stay-in-feed.md), which lies beside the feed's directory.
 
-**Fix.** It refuses both, at no cost. An operator who knows that the replica is correct can use a copy of the directory.
+**Fix.** It refuses both, at no cost. An operator who knows that the replica is correct can use a copy of the directory without the marker.
 
-**Limit.** `backup-feed` can copy a wrong change in the second before a dispute starts, like any consumer. The manual says to start a new archive after a divergence.
-That is open, with the expected failure `FeedArchiveTest.changeOfAReplicaThatLaterDivergesIsReplaced`. Not tried: copying only through the rank that a quorum has confirmed.
+**Related.** [Copies from before a dispute](copies-keep-unconfirmed-changes.md), and [a separate disk without the marker](separate-feed-disk-loses-dispute-marker.md).
 
 **Tests.** `FeedArchiveTest.directoryOfAReplicaIsNotReadDuringADispute`, and `DivergedReplicaTest` with three replicas. The simulator runs no tools.

@@ -12,6 +12,6 @@ a restart can still undo such a fault.
 
 **Limit.** A difference that is only in memory is gone if the process dies before that save ends, since results are not logged. Another
 independent tester (a model) showed that with a full disk. `export-snapshot` and the runbook now say so.
-No fix exists: a crash can precede any write that follows the fault, and a full disk refuses it. `DivergenceTest.divergedReplicaThatCrashesBeforeItsFinalSaveKeepsTheDifference` is expected to fail.
+No fix exists: a crash can precede any write that follows the fault, and a full disk refuses it. Logging every result before its answer would [cost a sync per command](snapshot-overwrites-wrong-replica.md#results-after-the-last-checkpoint), and keep the wrong result, but still not the damaged state. `DivergenceTest.divergedReplicaThatCrashesBeforeItsFinalSaveKeepsTheDifference` is expected to fail.
 
 **Test.** `ReplicaTest.finalSnapshotOfDivergedReplicaHasPartThatChangedInMemory`.

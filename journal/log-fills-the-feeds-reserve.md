@@ -17,4 +17,13 @@ The feed counts its disk as full half of `feed_retention_mib` before the reserve
 
 **Cost.** 128 MiB less for the feed by default. If more than f separate feed disks accept no write at all, the idle log still grows until one is repaired.
 
+That stays open, with the expected failure `BoundedStateTest.idleLogStopsGrowingWhileNoCheckpointCanBeSaved`. Even the reserve of 2 GiB lasts 17 hours, during which commands are already refused. These were judged by reading, and not built:
+
+| Option | Why not |
+|---|---|
+| Save a checkpoint anyway | It frees the only durable copy of the unwritten changes. |
+| Put those changes into the checkpoint | Up to 256 MiB in each snapshot's header, in a new format. |
+| Stop the idle announcements | A replica may announce only below a logged limit, so it would stop voting. A laggard whose feed disk works could then not catch up, and stale reads would end too. |
+| Delete the log segments that have only idle records | The log frees only a prefix, and a replay takes a missing segment for damage. |
+
 **Tests.** `FeedDiskFaultTest.fullDisksRefuseCommandsAndWriteWhatTheLogWaitsFor`. The simulated disks have no size, and no test had the feed and the log on one full disk.

@@ -11,7 +11,7 @@ Once it said that an idle one ended before a peer's snapshot. A backup of one di
 | Nothing shows that the commands follow the snapshot | A directory without a snapshot of its epoch gets the computed first state, whose empty sums matched no others. | Its log is compared with the other's sums, as in the first epoch. |
 | Ends before the snapshot | A log omits idle announcements for up to a second, and trails its peers. | With comparable sums, it may end 2 s earlier. No cluster gets from old copies to a snapshot in that time. |
 
-The second fix drops a comparison of states, which could show a fork in the last second before an epoch's end. The logs of earlier epochs are therefore now compared with the sums of later snapshots.
+The second fix drops a comparison of states, which could show a fork in the last second before an epoch's end. The logs of earlier epochs are therefore now compared with the sums of later snapshots, [by their results](offline-merge-misses-short-fork.md).
 
 **Wrong guess.** For the third, I first accepted a directory whose own sums had all its commands. That left 18 of 400 seeds refused.
 

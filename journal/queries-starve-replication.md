@@ -15,7 +15,7 @@
 | **A pool per kind of caller, which replaces blocked threads** | Chosen for replicas and consumers. A task counts as blocked after 0.5 s. After 10 s, cursors that need the disk get 503, so that no further threads are lost. |
 | The same for ownership | Its scans are slow by nature, so the pool would grow to 64 busy threads. It has two, and its own limit of 64 requests. |
 
-**Cost.** Up to seven more threads. Ownership queries have two threads instead of four. A request gets 429 after 10 s in a queue, and 503 after 60 s in a read. A stream whose own read hangs stays silent.
+**Cost.** Up to seven more threads. Ownership queries have two threads instead of four. A request gets 429 after 10 s in a queue, and 503 after 60 s in a read. A stream whose own read hangs ends through [the timeout of reads](unreadable-feed-files.md), as `FeedThreadsTest.streamWhoseOwnReadHangsEnds` shows.
 
 **Why the checkers missed it.** No test ran queries beside a reader, and none blocked a read of the feed.
 

@@ -116,7 +116,8 @@ The shapes' own answers were slower: up to 5.5 s for the holds of 256 items duri
 ## What remains
 
 - A command that needs all expired holds still frees them: a block of a whole event, or a search through sections in which sold and expired seats alternate. By the cost per run, that is up to 70 ms per million; it was not measured.
-- By arithmetic, a million IDs with one public hash leave 120 carts per lookup, and one partition of a checkpoint has them all.
+- By arithmetic, a million IDs with one public hash leave 120 carts per lookup, and one partition of a checkpoint has them all. An entry has no room for more seeded bits, and a checkpoint finds a partition's carts by the public ones.
+  A fix needs a wider index for all carts or a secret in the formats, and was not built. `BoundedWorkTest.halfAMillionSuchCartsRarelyShareAnEntrysHash` is expected to fail.
 
 **Why the checkers missed it.** The simulator charges each command the same time, and the model's events have a few seats.
 
