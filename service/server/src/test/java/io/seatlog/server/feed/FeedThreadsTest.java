@@ -111,8 +111,9 @@ class FeedThreadsTest {
             replica.executeCommand(FeedFixture.SECOND, SeatOperation.HOLD, 1, 1);
             replica.moveToDisk(FeedFixture.SECOND);
             // A later day closes the first segment.
-            replica.advanceWatermark(NOW_MICROS);
-            while (replica.feed.getDurableMicros() < NOW_MICROS) {
+            long laterMicros = TimeUnit.DAYS.toMicros(2);
+            replica.advanceWatermark(laterMicros);
+            while (replica.feed.getDurableMicros() < laterMicros) {
                 Thread.sleep(5);
             }
             // Opening a named pipe blocks until it has a writer.
@@ -129,6 +130,9 @@ class FeedThreadsTest {
                     WatchRequest.newBuilder().setFromOldest(true).build(),
                     outputs::countDown);
 
+            assertThat(outputs.await(1, TimeUnit.SECONDS))
+                    .as("an output during the hung read")
+                    .isFalse();
             assertThat(outputs.await(30, TimeUnit.SECONDS))
                     .as("the first cursor and the stream's end")
                     .isTrue();
