@@ -30,7 +30,7 @@ A replay skips the check and the failed carts of an import, so feeds of both ver
 So exceeding the 30 s takes an unbroken chain of at least 20 of those. If an ID were reused just then, the comparison of results would stop the replica that differs.
 
 **Cost.** An instance that stays undecided for 10 s now delays commands with other keys too; recovery takes at most 3.2 s. Each speculative search looks at the first instance of each coordinator.
-Under version 1, the second sale remains possible.
+Under version 1, the second sale remains possible, since replicas of both releases must give equal results. `CartIdTest.exchangedCartKeepsItsIdUnderTheFirstClusterVersion` is expected to fail.
 
 **Why the checkers missed it.** The model had the same 48 hours, and the ledger checks seats, but not IDs. The ledger now rejects a second cart under a sold ID.
 

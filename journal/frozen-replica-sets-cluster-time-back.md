@@ -20,5 +20,7 @@ cluster time 2.7 s ahead. The wall clocks must now be within 1.8 s on both sides
 **Rejected.** Keeping the two provisional is not enough: a starting replica takes the frozen one's established time. Making all three provisional
 lets any two fast clocks among three end an established time.
 
-**What remains,** by reading the code. The time is remembered in memory only. If both correct replicas restart before the clocks confirm it,
+**What remains.** The time is remembered in memory only. If both correct replicas restart before the clocks confirm it,
 only the frozen machine has kept running, which is [ambiguous](correct-clocks-and-nothing-executes.md#where-the-cluster-cannot-serve-unaided).
+Cluster time then stays 20 s behind five correct clocks, and `status` asks for a restart of all. `SlowClockTest.timeReturnsAfterBothCorrectReplicasHaveRestarted` is expected to fail.
+Logging the remembered time would resolve this history, but needs a new log record, and was not tried.

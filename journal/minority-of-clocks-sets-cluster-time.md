@@ -16,5 +16,6 @@ the downtime plus 2 s. That now also holds if one or two of the three kept runni
 **Rejected.** Never discarding a clock is safe, but one reset hardware clock would stop three replicas. Storing only the lead misses a
 correction during the downtime; the margin alone misses a lead beyond the retry window.
 
-**What remains,** by reading the code. A lead beyond the retry window that no running majority has shown looks like two reset clocks at the
-next start of three, so the third is followed. Jumps of monotonic clocks have [their own entry](monotonic-jump-expires-holds-early.md).
+**What remains.** A lead beyond the retry window that no running majority has shown looks like two reset clocks at the
+next start of three, so the third is followed, and a fast one expires holds early. It takes a majority of fast clocks first, and telling the two apart is the rejected option above.
+`ClockEvidenceTest.fastClockAddsNothingToLongLeadThatIsCorrectedDuringTheDowntime` is expected to fail. Jumps of monotonic clocks have [their own entry](monotonic-jump-expires-holds-early.md).

@@ -22,5 +22,5 @@ A model listed every case in the documents of 0.5.0 in which the cluster hangs o
 | Case | State |
 |---|---|
 | A quorum over three or four long hops, with a starting replica: 6.7 s | Open, after [the attempts on long routes](long-routes.md#still-open). No further one was made. `RelayingTest` has the expected failure. |
-| Two replicas on slow, lossy links refuse most commands, and took 5.7 s | Their links cannot carry the load, so they must refuse. Six simulated runs with 40 or 70 KB/s and 20 to 70% loss had a slowest answer of 4.8 s. The 5.7 s were [measured by a client on saturated cores](degraded-minority-causes-refusals.md#an-unknown-outcome-after-60-s), and not rerun, so no test shows them. |
+| Two replicas on slow, lossy links refuse most commands, and took 5.7 s | Their links cannot carry the load, so they must refuse. Six simulated runs with 40 or 70 KB/s and 20 to 70% loss had a slowest answer of 4.8 s. The 5.7 s were [measured by a client on saturated cores](degraded-minority-causes-refusals.md#an-unknown-outcome-after-60-s), and did not repeat: `bench` with 150 KB/s and 50% loss at both executed all of 5,000 commands/s within 1.8 s, in one run. Library clients took at most 3.3 s in ten simulated runs, and `DegradedMinorityTest.libraryClientsOfAllRegionsGetAnswersInTime` has two more. |
 | A second replica falls silent: all commands wait 1.6 s | That is the [bound](../docs/protocol.md#timeouts) for a recovery with every phase, which an instance that may have committed needs. In simulation, seven pairs of crashes under contention delayed no answer beyond 0.5 s. `DegradedMinorityTest.secondCrashDelaysHotSeatsByLessThanOneSecond` has one. |

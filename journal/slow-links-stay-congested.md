@@ -60,6 +60,8 @@ Each row is one run. The last three executed 11,600 to 19,900 commands, so they 
 ## Left open
 
 - **Answers during the overload can exceed 5 s,** as above. Admission has let in more than the path carries in that time before any delay shows.
+  The simulator's links report their whole queue to admission and drop what is 1 s old, and there the same load took at most 2.4 s. The transport reports only what has not entered a stream's window.
+  It delivered messages up to 6.9 s late where the path allows 2.4 s, so `overloadOnSlowPathDelaysNoMessageByFiveSeconds` is expected to fail. Reporting the window's age was not tried: a lossy link would look like a queue.
 - **A transfer beside a buffer of 30 ms** delays some consensus messages by 1.4 to 2.1 s at 5 MB/s, in four seeds; without it, by 0.7 s. Bursts of 2 ms for `BULK` left 1.8 to 2.0 s, so the loss comes from its probing.
   `transferDelaysNoUrgentMessageByOneSecondAtShallowBuffer` is expected to fail.
 - **A policer that passes bursts** has no queue, and gives the same acknowledgments as a flapping path, for which `OutageTest` requires the full rate. No fix was tried.

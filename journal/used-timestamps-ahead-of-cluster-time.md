@@ -20,3 +20,6 @@ The rules for cluster time are unchanged, so no hold expires earlier. Leases kee
 **What remains,** by reading the code. A restart of a whole quorum takes 2 s to set the time, and the wait of up to 2.1 s follows. If an
 interrupted ballot has also left a gap at the end of those timestamps, its recovery starts up to 1 s later, and the sum can exceed 5 s.
 Commands are refused meanwhile.
+
+**That sum was not reached.** A script restarted a bare quorum in 216 schedules, most with one slow clock, and some with lost recovery messages or an open instance.
+The replicas voted after 1.0 to 1.3 s, and all had executed a command after at most 4.2 s. `SlowClockTest.quorumServesAfterRestartWithOpenInstanceAndSlowClock` has the slowest.

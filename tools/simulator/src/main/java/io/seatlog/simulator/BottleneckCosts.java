@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The virtual time that the machine's {@link Bottleneck} and its slow restores add in one process. */
+/** The virtual time that the machine's {@link Bottleneck}, scheduling delays and slow restores add in one process. */
 final class BottleneckCosts {
     private final Machine machine;
     private final Map<InstanceId, Integer> undecidedCommandCounts = new HashMap<>();
@@ -37,7 +37,10 @@ final class BottleneckCosts {
                 && items.stream()
                         .flatMap(item -> ((QueuedInputs) item).inputs().stream())
                         .anyMatch(ExecutorInput.RestoreSnapshot.class::isInstance);
-        return (isSlowRestore ? machine.restoreMicros : 0) + computeBottleneckMicros(kind, items);
+        long schedulingMicros = machine.maxSchedulingMicros == 0
+                ? 0
+                : machine.context.random().drawUniform(0, machine.maxSchedulingMicros);
+        return schedulingMicros + (isSlowRestore ? machine.restoreMicros : 0) + computeBottleneckMicros(kind, items);
     }
 
     private long computeBottleneckMicros(Stage.Kind kind, List<?> items) {

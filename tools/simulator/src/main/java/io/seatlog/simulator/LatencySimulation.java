@@ -50,13 +50,20 @@ final class LatencySimulation {
     /** From {@link #SLOW_MINORITY_START_MICROS}, the replicas in {@code replicaMask} have this bottleneck instead. */
     record SlowMinority(int replicaMask, Bottleneck bottleneck) {}
 
+    /** Schedules further faults. It runs when the load starts. */
+    interface FaultScript {
+        void scheduleFaults(Cluster cluster, List<SimulatedServer> servers);
+    }
+
+    static final long LOAD_MICROS = 20 * SECOND;
+
     /** The suspicion timeouts are longer for 5 s after the message gaps of a start. */
     private static final long LOAD_START_MICROS = 7 * SECOND;
 
     private static final long SLOW_SYNC_START_MICROS = 2 * SECOND;
 
     private static final long SLOW_MINORITY_START_MICROS = LOAD_START_MICROS + 3 * SECOND;
-    private static final long LOAD_END_MICROS = LOAD_START_MICROS + 20 * SECOND;
+    private static final long LOAD_END_MICROS = LOAD_START_MICROS + LOAD_MICROS;
 
     /** The real rates are this many times those of a run with a bottleneck. */
     private static final int BOTTLENECK_SCALE = 100;
@@ -147,13 +154,21 @@ final class LatencySimulation {
      */
     static Simulation.Result runSeed(
             long seed, Options options, LatencyReport report, @Nullable Consumer<String> printer) {
+        return runSeed(seed, options, (_, _) -> {}, report, printer);
+    }
+
+    static Simulation.Result runSeed(
+            long seed, Options options, FaultScript script, LatencyReport report, @Nullable Consumer<String> printer) {
         var scheduler = new Scheduler();
         var context = new Context(SCENARIO, new SeededRandom(seed), scheduler, new Trace(scheduler, printer));
         return Simulation.runScript(
-                seed, context, options.bug, cluster -> new LatencySimulation(seed, options, report, cluster).runLoad());
+                seed,
+                context,
+                options.bug,
+                cluster -> new LatencySimulation(seed, options, report, cluster).runLoad(script));
     }
 
-    private void runLoad() {
+    private void runLoad(FaultScript script) {
         cluster.network.setLatencies(Regions::getOneWayMicros);
         servers.forEach(SimulatedServer::startProcess);
         StateBoundsChecker.startSampling(cluster);
@@ -172,6 +187,7 @@ final class LatencySimulation {
             scheduler.schedule(outage.startMicros(), () -> options.faults.setFailed(server, true));
             scheduler.schedule(outage.endMicros(), () -> options.faults.setFailed(server, false));
         }
+        scheduler.schedule(LOAD_START_MICROS, () -> script.scheduleFaults(cluster, servers));
         for (double dueMicros = LOAD_START_MICROS;
                 dueMicros < LOAD_END_MICROS;
                 dueMicros += workload.drawGapMicros(options.rate)) {

@@ -18,6 +18,9 @@ abstract class Machine implements PositionMarker {
     SimulatedDisk disk;
     long clockOffsetMicros;
     long extraSyncMicros;
+
+    /** Each step of each thread waits up to this long for a core, as on a saturated machine. */
+    long maxSchedulingMicros;
     /** How long the executor takes to restore a snapshot, as with a large state. */
     long restoreMicros;
 

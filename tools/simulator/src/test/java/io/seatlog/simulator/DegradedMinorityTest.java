@@ -1,5 +1,6 @@
 package io.seatlog.simulator;
 
+import static io.seatlog.simulator.LatencySimulation.LOAD_MICROS;
 import static io.seatlog.simulator.LoadedCluster.ALL;
 import static io.seatlog.simulator.LoadedCluster.FOREVER;
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
@@ -51,6 +52,27 @@ class DegradedMinorityTest {
             assertThat(countHealthyAnswers(runLoad(100_000, lossProbability, 0), Outcome.NO_QUORUM))
                     .isZero();
         }
+    }
+
+    @ParameterizedTest(name = "{0} bytes/s on each link to them, and a loss of {1} in both directions")
+    @CsvSource({"5000, 0.5", "20000, 0.5"})
+    void libraryClientsOfAllRegionsGetAnswersInTime(int bytesPerSecond, double lossProbability) {
+        var report = new LatencyReport();
+        LatencySimulation.FaultScript script = (cluster, _) -> {
+            Network network = cluster.network;
+            network.addBandwidthLimit(new BandwidthLimit(ALL, DEGRADED_MASK, false, bytesPerSecond), LOAD_MICROS);
+            network.addImpairment(
+                    new Impairment(Effect.DROP, DEGRADED_MASK, ALL, Message.class, lossProbability, 0), LOAD_MICROS);
+            network.addImpairment(
+                    new Impairment(Effect.DROP, ALL, DEGRADED_MASK, Message.class, lossProbability, 0), LOAD_MICROS);
+        };
+        var options = new LatencySimulation.Options(FaultSchedule.NONE, 1_000, PlantedBug.NONE);
+
+        assertThat(LatencySimulation.runSeed(1, options, script, report, null).violation())
+                .isNull();
+
+        assertThat(report.getUnknownCount()).isZero();
+        assertThat(report.getOverallPercentiles().maxMillis()).isLessThan(5_000);
     }
 
     /** They execute 91% if the slow replicas delay recovery. See journal/slow-minority-delays-recovery.md. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster time moves forward only to a time that a correct clock has reached. */
 @Tag("slow")
@@ -35,6 +36,13 @@ class ClockEvidenceTest extends ClockScenario {
             runFor(3 * SECOND);
             assertTimeErrors(lead - 6 * SECOND, lead, R0, R1, R2);
         }
+    }
+
+    /** The two corrected clocks are so far before the stored time that they count as reset. */
+    @Test
+    @ExpectedToFail(value = "journal/minority-of-clocks-sets-cluster-time.md", withExceptions = AssertionError.class)
+    void fastClockAddsNothingToLongLeadThatIsCorrectedDuringTheDowntime() {
+        fastMinorityAddsNothingToLeadOfStoredTime(600, 1, /* isCorrectedBeforeStop= */ false);
     }
 
     @Test

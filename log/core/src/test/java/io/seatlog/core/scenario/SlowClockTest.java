@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three replicas are up, and the clocks of R2 set cluster time back. */
 @Tag("slow")
@@ -35,6 +36,22 @@ class SlowClockTest extends ClockScenario {
         runFor(3 * SECOND);
         requireProgressAtTrueTime(LIVE);
         assertThat(getNotices(R0)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/frozen-replica-sets-cluster-time-back.md", withExceptions = AssertionError.class)
+    void timeReturnsAfterBothCorrectReplicasHaveRestarted() {
+        startThreeReplicas();
+        freezeReplica(20 * SECOND);
+        runFor(6 * SECOND);
+        startProcesses(R0, R1);
+        runFor(3 * SECOND);
+
+        setClockOffsets(0, R2);
+        startProcesses(R3, R4);
+        runFor(6 * SECOND);
+
+        requireProgressAtTrueTime(ALL);
     }
 
     @Test
@@ -246,6 +263,23 @@ class SlowClockTest extends ClockScenario {
 
         requireProgress(LIVE);
         assertThat(getTimeError(R0)).isLessThan(-4 * SECOND);
+    }
+
+    /** The slowest of the schedules in journal/used-timestamps-ahead-of-cluster-time.md. */
+    @Test
+    void quorumServesAfterRestartWithOpenInstanceAndSlowClock() {
+        startThreeReplicas();
+        cluster.addDropRule(ALL_BUT_LIVENESS);
+        partitionReplicas(R2);
+        submitRequest(R0, createRequest("open", KEY));
+        runFor(1300 * MILLISECOND);
+        crashReplicas(LIVE);
+        cluster.clearDropRules();
+
+        setClockOffsets(-6 * SECOND, R1);
+        startProcesses(LIVE);
+
+        requireProgress(LIVE);
     }
 
     @ParameterizedTest(name = "the running replica crashes: {0}")

@@ -39,6 +39,20 @@ class SharedBottleneckTest {
         congestionEndsWithinFiveSecondsOfOverload(280_000);
     }
 
+    /** The path could deliver the last message of the overload 2.4 s late. */
+    @Test
+    @ExpectedToFail(value = "journal/slow-links-stay-congested.md", withExceptions = AssertionError.class)
+    void overloadOnSlowPathDelaysNoMessageByFiveSeconds() throws ProtocolException {
+        path.bottleneckBytesPerSecond = 280_000;
+        writeMessages(CONTROL_MESSAGE_BYTES, 24, 3_000);
+
+        writeMessages(1_000, 8, 3_000);
+        writeMessages(CONTROL_MESSAGE_BYTES, 24, 12_000);
+
+        assertThat(streams)
+                .allSatisfy(stream -> assertThat(stream.getExtraDelayMillis(1)).isLessThan(5_000));
+    }
+
     /** The messages have 75 KB/s, as during a recovery. */
     @ParameterizedTest
     @ValueSource(ints = {350_000, 700_000})

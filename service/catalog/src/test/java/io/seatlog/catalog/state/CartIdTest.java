@@ -44,6 +44,15 @@ class CartIdTest extends CatalogDriver {
                 .isEqualTo(CatalogStatus.ALREADY_PURCHASED);
     }
 
+    /** The first cluster version must keep the results of 0.5.0. */
+    @Test
+    @ExpectedToFail(value = "journal/exchanged-cart-is-sold-again.md", withExceptions = AssertionError.class)
+    void exchangedCartKeepsItsIdUnderTheFirstClusterVersion() {
+        importAndExchange();
+
+        assertThat(execute(IMPORT)).isEqualTo(new ImportResult(nowMs, List.of(CART_EXISTS)));
+    }
+
     @Test
     void archivingFreesTheIdOnlyForCommandsThatCannotPrecedeIt() {
         catalog.setClusterVersion(Epoch.SECOND_CLUSTER_VERSION);
