@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.seatlog.cluster.PortLayout;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
+import io.seatlog.reader.VoterFiles;
 import io.seatlog.server.connection.SecurityFiles;
 import java.io.File;
 import java.nio.file.Files;
@@ -49,6 +50,8 @@ class DurableOutputTest {
             runCommand("backup", root.resolve("tour.backup"), "--config", root.getParent());
             SecurityFiles.preparePeerCredentials(ConfigFile.loadConfig(root.resolve("emulated.toml")), "sydney");
             System.out.println("ended peer-tls");
+            VoterFiles.saveEpoch(ConfigFile.loadConfig(root.resolve("emulated.toml")), root.resolve("members"));
+            System.out.println("ended reader");
         }
 
         private static void runCommand(Object... arguments) {
@@ -90,10 +93,11 @@ class DurableOutputTest {
             }
         }
 
-        assertThat(commands).containsExactly("configure", "renew", "token", "init", "backup", "peer-tls");
+        assertThat(commands).containsExactly("configure", "renew", "token", "init", "backup", "peer-tls", "reader");
         assertThat(createdPaths)
                 .map(path -> path.getFileName().toString())
                 .contains("ca-key.pem", "sydney.pem", "client-token", "replica-0-key.pem");
+        assertThat(root.resolve("members")).isNotEmptyFile();
     }
 
     private static Stream<Path> findPath(Pattern pattern, String line, Path root) {

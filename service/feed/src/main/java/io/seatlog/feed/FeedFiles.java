@@ -13,7 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
 /** File operations of the feed. */
-final class FeedFiles {
+public final class FeedFiles {
     /** The JDK keeps a direct buffer per thread, as large as its largest transfer. */
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
@@ -47,7 +47,7 @@ final class FeedFiles {
     }
 
     /** Replaces {@code file} atomically and durably. */
-    static void replaceFile(Path file, byte[] bytes) throws IOException {
+    public static void replaceFile(Path file, byte[] bytes) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         try (var channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
             writeBytes(channel, 0, bytes, bytes.length);

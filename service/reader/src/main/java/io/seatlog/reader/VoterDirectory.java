@@ -9,11 +9,11 @@ import io.seatlog.command.CorruptedStateException;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
+import io.seatlog.feed.FeedFiles;
 import io.seatlog.server.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,7 +42,9 @@ final class VoterDirectory {
             if (Files.exists(file)) {
                 return Epoch.parseFrom(CheckValues.removeCheck(Files.readAllBytes(file), file.toString()));
             }
-        } catch (IOException | CorruptedStateException exception) {
+        } catch (CorruptedStateException _) {
+            LOG.warn("Starting with the configured voters, since {} has a wrong checksum", file);
+        } catch (IOException exception) {
             LOG.warn("Starting with the configured voters, since {} is unusable: {}", file, exception.toString());
         }
         return Epoch.getDefaultInstance();
@@ -100,9 +102,7 @@ final class VoterDirectory {
 
     private void saveEpoch() {
         try {
-            Path temporary = file.resolveSibling(file.getFileName() + ".new");
-            Files.write(temporary, CheckValues.appendCheck(epoch.toByteArray()));
-            Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+            FeedFiles.replaceFile(file, CheckValues.appendCheck(epoch.toByteArray()));
         } catch (IOException exception) {
             LOG.warn("Cannot save the voters to {}: {}", file, exception.toString());
         }
