@@ -188,7 +188,11 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
 
     @Override
     public boolean requestHistory(long reportedMicros, long snapshotMicros) {
-        return requestDurability(snapshotMicros);
+        if (executedMicros == 0) {
+            writer.markNoCheckpoint();
+        }
+        boolean isTailRecorded = writer.requestSkippedTail(executedMicros);
+        return requestDurability(snapshotMicros) && isTailRecorded;
     }
 
     /** For a peer's snapshot, it copies the changes that fewer than f+1 peers have. */

@@ -159,7 +159,8 @@ final class FeedReplicator {
                     || writer.getFailure() != null
                     || firstDurableMicros == NO_RANK
                     || store == null
-                    || !findGaps(store).isEmpty();
+                    || !findGaps(store).isEmpty()
+                    || store.findUnconfirmedRanges().intersects(Range.atMost(recent.getFloorMicros()));
             if (isRequested || ++stepCount >= (isBusy ? BUSY_STEPS_PER_ROUND : IDLE_STEPS_PER_ROUND)) {
                 stepCount = 0;
                 roundHeadMicros = recent.getHeadMicros();

@@ -56,6 +56,8 @@ final class FeedWriter {
     private long lastSegmentNumber;
     private boolean wasSeparateDisk;
     private volatile long writtenMicros;
+    private volatile RangeSet<Long> skippedTail = ImmutableRangeSet.of();
+    private volatile RangeSet<Long> savedSkippedTail = ImmutableRangeSet.of();
     private volatile long progressNanos;
     private volatile @Nullable FeedStore store;
     private volatile @Nullable String failure;
@@ -119,6 +121,19 @@ final class FeedWriter {
         hasNoCheckpoint = true;
     }
 
+    /**
+     * A peer's snapshot is about to replace the state, whose results just before {@code executedMicros} it may not confirm. Returns
+     * whether they are durably listed as unconfirmed, or the disk has failed.
+     */
+    boolean requestSkippedTail(long executedMicros) {
+        RangeSet<Long> tail = UnconfirmedRanges.selectTail(ImmutableRangeSet.of(Range.openClosed(0L, executedMicros)));
+        if (!tail.equals(skippedTail)) {
+            skippedTail = tail;
+            timer.wakeThread();
+        }
+        return tail.equals(savedSkippedTail) || getFailure() != null;
+    }
+
     void enablePacking() {
         packsChanges = true;
     }
@@ -164,7 +179,8 @@ final class FeedWriter {
             openStore.setPacksChanges(packsChanges);
             store = openStore;
             if (appender == null) {
-                appender = new SegmentAppender(openStore, true);
+                appender =
+                        new SegmentAppender(openStore, range -> recordWrite(openStore.getUnconfirmedRanges(), range));
             }
             if (hasDiverged) {
                 openStore.markDiverged();
@@ -174,13 +190,8 @@ final class FeedWriter {
             // Writing the changes takes far less space than keeping the log for them.
             appender.setUsesReserve(logDisk.getLevel().hasReached(DiskSpace.Level.LOW));
             long headMicros = recent.getHeadMicros();
-            if (headMicros > 0 && !inheritedTail.isEmpty()) {
-                // A peer's snapshot can end the replay before it has replaced these results.
-                openStore
-                        .getUnconfirmedRanges()
-                        .addRanges(inheritedTail.subRangeSet(Range.greaterThan(recent.getFirstMicros())));
-                inheritedTail = ImmutableRangeSet.of();
-            }
+            RangeSet<Long> currentSkippedTail = skippedTail;
+            markUnconfirmedTails(openStore.getUnconfirmedRanges(), currentSkippedTail, headMicros);
             applyRetention(openStore);
             while (isWriteDue(headMicros, isLast)) {
                 writeBlocks(appender, headMicros);
@@ -190,6 +201,7 @@ final class FeedWriter {
                 disputeMarker.finishRewrite();
             }
             openStore.getUnconfirmedRanges().saveRanges();
+            savedSkippedTail = currentSkippedTail;
             openStore.saveBounds();
             openStore.saveEnd();
             addCapacities(openStore.saveCapacities(getCapacities()));
@@ -201,6 +213,25 @@ final class FeedWriter {
         } catch (IOException | RuntimeException exception) {
             recordFailure(exception);
         }
+    }
+
+    /** A peer's snapshot can end the replay before it has replaced the inherited results. */
+    private void markUnconfirmedTails(
+            UnconfirmedRanges unconfirmed, RangeSet<Long> currentSkippedTail, long headMicros) {
+        if (headMicros > 0 || hasNoCheckpoint) {
+            unconfirmed.addRanges(
+                    inheritedTail.subRangeSet(Range.greaterThan(hasNoCheckpoint ? 0 : recent.getFirstMicros())));
+            inheritedTail = ImmutableRangeSet.of();
+        }
+        if (!currentSkippedTail.equals(savedSkippedTail)) {
+            unconfirmed.addRanges(currentSkippedTail);
+        }
+    }
+
+    private void recordWrite(UnconfirmedRanges unconfirmed, Range<Long> range) {
+        RangeSet<Long> currentSkippedTail = skippedTail;
+        currentSkippedTail.complement().subRangeSet(range).asRanges().forEach(unconfirmed::removeRange);
+        unconfirmed.addRanges(currentSkippedTail.subRangeSet(range));
     }
 
     /** Until another store is open, this feed counts as no copy. */

@@ -89,7 +89,8 @@ final class GapFiller {
     }
 
     private boolean copyRange(FeedPeer peer, Range<Long> range, boolean isConfirmed) {
-        try (var appender = new SegmentAppender(store, isConfirmed)) {
+        try (var appender =
+                new SegmentAppender(store, isConfirmed ? store.getUnconfirmedRanges()::removeRange : _ -> {})) {
             store.checkFreeSpace();
             store.getUnconfirmedRanges().saveRanges();
             try {

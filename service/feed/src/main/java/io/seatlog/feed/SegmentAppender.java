@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ final class SegmentAppender implements AutoCloseable {
             Segment segment, FileChannel channel, IndexBuilder index, TermCollector terms, long firstThroughMicros) {}
 
     private final FeedStore store;
-    private final boolean confirmsRanks;
+    private final Consumer<Range<Long>> onPublished;
     private final ChangeSchema schema;
     private final BlockPacker packer;
     private final ColumnCompressor compressor = new ColumnCompressor();
@@ -34,9 +35,9 @@ final class SegmentAppender implements AutoCloseable {
     private @Nullable OpenSegment current;
     private DiskSpace.Level stopLevel = DiskSpace.Level.LOW;
 
-    /** @param confirmsRanks whether its blocks replace {@link UnconfirmedRanges} for good */
-    SegmentAppender(FeedStore store, boolean confirmsRanks) {
-        this.confirmsRanks = confirmsRanks;
+    /** @param onPublished gets each range once the store provides it */
+    SegmentAppender(FeedStore store, Consumer<Range<Long>> onPublished) {
+        this.onPublished = onPublished;
         this.store = store;
         schema = store.getOptions().schemas().get();
         packer = new BlockPacker(schema);
@@ -142,9 +143,7 @@ final class SegmentAppender implements AutoCloseable {
         open.index.commitBlocks();
         open.segment.extendRange(open.index.readPageTable());
         store.addRange(open.segment, previousMicros);
-        if (confirmsRanks) {
-            store.getUnconfirmedRanges().removeRange(Range.openClosed(previousMicros, open.index.getThroughMicros()));
-        }
+        onPublished.accept(Range.openClosed(previousMicros, open.index.getThroughMicros()));
     }
 
     void sealSegment() throws IOException {

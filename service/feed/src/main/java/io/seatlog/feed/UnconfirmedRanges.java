@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The stored ranks whose results another process has computed, and no quorum had confirmed. That process may have been wrong,
+ * The stored ranks whose results no quorum had confirmed, and the result sums of this process do not include. They may be wrong,
  * so a later segment must replace them. Thread-safe.
  */
 final class UnconfirmedRanges {

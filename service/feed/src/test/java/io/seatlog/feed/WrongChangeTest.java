@@ -63,6 +63,51 @@ class WrongChangeTest {
         requireCorrection("wrong");
     }
 
+    /** The replica may crash as soon as it has saved the snapshot. */
+    @Test
+    void peersSnapshotWaitsUntilTheResultsThatItSkipsAreListedAsUnconfirmed() throws Exception {
+        correct.writeSeconds(4, 5);
+        wrong.feed.setPeers(List.of(correct), 1);
+        correct.refusesBlocks = true;
+
+        waitUntil(() -> wrong.feed.requestHistory(3 * SECOND, 5 * SECOND));
+
+        assertThat(new UnconfirmedRanges(directory.resolve("wrong")).getRanges().contains(3 * SECOND))
+                .isTrue();
+        correct.refusesBlocks = false;
+        wrong.restoreSnapshot(5);
+        waitUntil(() -> wrong.feed.getCompleteThroughMicros() >= 5 * SECOND
+                && wrong.feed.createReport(0).unconfirmedRanges().isEmpty());
+        assertThat(wrong.readSuccessfulIds(0)).isEqualTo(listExpectedIds(1, 5));
+    }
+
+    @Test
+    void changeThatIsWrittenDuringTheInstallationStaysUnconfirmed() throws Exception {
+        var disk = new FaultyDisk();
+        try (var replica = new TestFeed(disk.wrapPath(directory.resolve("late")))) {
+            replica.writeSeconds(1, 2);
+            disk.usableBytes = 0;
+            replica.addWrongChange(3);
+            replica.executeSeconds(3, 3);
+            replica.feed.setPeers(List.of(correct), 1);
+            waitUntil(() -> replica.feed.requestHistory(3 * SECOND, 3 * SECOND));
+            disk.usableBytes = FaultyDisk.TOTAL_BYTES;
+            replica.feed.setPeers(List.of(), 1);
+            waitForCoverage(replica);
+        }
+        requireCorrection("late");
+    }
+
+    @Test
+    void feedThatOutlivesItsLogIsCorrected() throws Exception {
+        wrong.close();
+        try (var replica = new TestFeed(directory.resolve("wrong"))) {
+            waitUntil(() -> replica.feed.requestHistory(0, 3 * SECOND));
+            replica.restoreSnapshot(3);
+        }
+        requireCorrection("wrong");
+    }
+
     @Test
     void separateDiskOfADisputedReplicaIsNotUsedWithANewDataDirectory() throws Exception {
         wrong.feed.setDisputed(true);
