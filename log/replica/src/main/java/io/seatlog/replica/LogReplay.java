@@ -16,6 +16,7 @@ import io.seatlog.core.protocol.store.InstanceStore;
 import io.seatlog.storage.CorruptedStorageException;
 import io.seatlog.storage.WriteAheadLog;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Replays a log into the core of its last epoch, and checks that the records and the snapshot form one history. */
@@ -24,6 +25,7 @@ final class LogReplay {
     private final @Nullable TableRestorer table;
     private final int firstReplicaCount;
     private final long seed;
+    private final AtomicReference<Iterable<byte[]>> records = new AtomicReference<>(List.of());
     private ReplicaCore core;
     private boolean needsEarlierEpoch;
     private long availableBytes;
@@ -60,7 +62,7 @@ final class LogReplay {
         return core;
     }
 
-    /** Whether the state at the start of the last epoch is in no snapshot yet, but may follow from the earlier records. */
+    /** Whether only an execution of the earlier records can tell if they determine the state at the start of the last epoch. */
     boolean needsEarlierEpoch() {
         return needsEarlierEpoch || hasOverflowed();
     }
@@ -125,6 +127,14 @@ final class LogReplay {
                     "the log is truncated within epoch %d, but the snapshot is missing or older"
                             .formatted(lastEpochNumber));
         }
+        ReplicaCore next = failure == null && !hasOverflowed()
+                ? core.continueReplay(
+                        seal, hasState, viewRecords(core.getConfig().getEpoch().number()))
+                : null;
+        if (next != null) {
+            core = next;
+            return;
+        }
         // Release 0.5.0 logged hasState as false if its executor was late, although the records determine the state.
         needsEarlierEpoch = hasState
                 || (lastEpochNumber == core.getConfig().getEpoch().number() + 1
@@ -134,11 +144,17 @@ final class LogReplay {
 
     /** See {@link ReplicaCore#finishReplay}. */
     boolean finishReplay(WriteAheadLog log) {
-        long epochNumber = lastEpochNumber;
+        records.set(log.viewRecords());
+        return core.finishReplay(viewRecords(lastEpochNumber));
+    }
+
+    /** The view can be read after {@link #finishReplay}. It must not keep this object and its table on the heap. */
+    private Iterable<Envelope> viewRecords(long epochNumber) {
         var recordDecoder = new EnvelopeDecoder(firstReplicaCount);
-        return core.finishReplay(FluentIterable.from(log.viewRecords())
+        return FluentIterable.from(List.of(records))
+                .transformAndConcat(AtomicReference::get)
                 .transform(recordDecoder::decode)
-                .filter(record -> record.epoch().number() == epochNumber));
+                .filter(record -> record.epoch().number() == epochNumber);
     }
 
     /** An unexplained failure is not damage: a bug in the replay would move the files of every replica aside. */

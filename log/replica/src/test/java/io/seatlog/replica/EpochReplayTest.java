@@ -10,7 +10,12 @@ import io.seatlog.command.Command;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.StateMachine;
+import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.CheckpointStore;
+import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.execution.Executor;
 import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.message.EpochTag;
 import io.seatlog.core.message.Message;
@@ -21,6 +26,7 @@ import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.rejoin.Rejoin;
+import io.seatlog.core.protocol.results.ReplayExecutor;
 import io.seatlog.storage.FileDisk;
 import io.seatlog.storage.WriteAheadLog;
 import java.nio.charset.StandardCharsets;
@@ -36,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads the directories of a single replica that has stopped at the steps of two changes, with one command in each epoch. */
 class EpochReplayTest {
@@ -109,6 +114,12 @@ class EpochReplayTest {
             return appendRecord(new Message.CommitNop(0, List.of(new Interval(timestamp, timestamp + 2 * SECOND))));
         }
 
+        /** Commits an instance that applies nothing, and depends on undecided timestamps. */
+        LogWriter commitAfterGap() {
+            previousTimestamp = timestamp + 4 * SECOND;
+            return commitCommand();
+        }
+
         LogWriter startEpoch(boolean hasState) {
             config = config.enterEpoch(seal);
             previousTimestamp = seal.getEndMicros();
@@ -146,6 +157,7 @@ class EpochReplayTest {
         writeLog("replica", log -> log.commitCommand().commitSeal().reachEnd().startEpoch(hasState));
 
         assertThat(replayLogs("replica")).isEqualTo("1");
+        assertThat(startReplica("replica")).containsExactly("", "1");
         assertThat(advanceSnapshot("replica")).isEqualTo(START_MICROS + 7 * SECOND);
         assertThat(replayLogs("replica")).isEqualTo("1");
     }
@@ -198,7 +210,29 @@ class EpochReplayTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/start-waits-for-long-log.md", withExceptions = AssertionError.class)
+    void executorFinishesTwoEarlierEpochsAfterTheStart() {
+        writeLog(
+                "replica",
+                log -> startSecondEpoch(log)
+                        .commitCommand()
+                        .commitSeal()
+                        .reachEnd()
+                        .commitAfterGap()
+                        .startEpoch(true));
+
+        assertThat(startReplica("replica")).containsExactly("", "12");
+    }
+
+    @Test
+    void startExecutesNothingOfAnEpochWhoseFirstStateIsUndetermined() {
+        writeLog(
+                "replica",
+                log -> log.commitCommand().commitSeal().startEpoch(false).commitCommand());
+
+        assertThat(startReplica("replica")).containsExactly("", "");
+    }
+
+    @Test
     void logOfTwoEpochsDoesNotDelayTheStart() {
         writeLog("replica", EpochReplayTest::startSecondEpoch);
         var recorder = new EpochRecorder();
@@ -231,7 +265,14 @@ class EpochReplayTest {
     @Test
     @Tag("slow")
     void logOfTwoEpochsIsKeptWhileTheListenerHasNotWrittenIt() {
-        writeLog("replica", EpochReplayTest::startSecondEpoch);
+        // Only an execution shows that this log determines the final state.
+        writeLog(
+                "replica",
+                log -> log.commitCommand()
+                        .commitSeal()
+                        .reachEnd()
+                        .commitAfterGap()
+                        .startEpoch(false));
         var failingListener = new ExecutionListener() {
             @Override
             public boolean requestDurability(long watermarkMicros) {
@@ -268,18 +309,39 @@ class EpochReplayTest {
         }
     }
 
-    /** Opens the directory as a start does, and returns the watermark of its snapshot. */
-    private long advanceSnapshot(String name) {
+    /** Returns what has executed before the start, and what the executor then has. */
+    private List<String> startReplica(String name) {
+        var recorder = new EpochRecorder();
+        CoreConfig config = createOptions(name).createCoreConfig();
         try (var disk = new FileDisk(directory.resolve(name))) {
-            ReplicaStorage.open(
-                            disk,
-                            new MemoryMarker(),
-                            createOptions(name).createCoreConfig(),
-                            SEGMENT_BYTES,
-                            1,
-                            new EpochRecorder())
-                    .log()
-                    .close();
+            ReplicaStorage storage = ReplicaStorage.open(disk, new MemoryMarker(), config, SEGMENT_BYTES, 1, recorder);
+            String numbersBeforeStart = recorder.numbers;
+            storage.core().setTime(1, START_MICROS + 60 * SECOND);
+            storage.core().start();
+            storage.core().runTimers();
+            var executor =
+                    new Executor(storage.core().getExecutorConfig(), recorder, new ExecutionListener() {}, _ -> {});
+            storage.core().takeOutput().executorInputs().forEach(executor::addInput);
+            executor.executeReadyInstances();
+            storage.log().close();
+            return List.of(numbersBeforeStart, recorder.numbers);
+        }
+    }
+
+    /** Saves a checkpoint of the log, and returns its watermark. */
+    private long advanceSnapshot(String name) {
+        CoreConfig config = createOptions(name).createCoreConfig();
+        try (var disk = new FileDisk(directory.resolve(name))) {
+            ReplicaStorage storage = ReplicaStorage.open(disk, new MemoryMarker(), config, SEGMENT_BYTES, 1);
+            storage.log().close();
+            CheckpointStore checkpoints = storage.checkpoints();
+            var executor =
+                    new ReplayExecutor(config, new EpochRecorder(), new ExecutionListener() {}, checkpoints, null);
+            WriteAheadLog.read(
+                    disk, record -> executor.replayRecord(new EnvelopeDecoder(1).decode(record), Long.MAX_VALUE));
+            checkpoints.runTask(
+                    new CheckpointTask.Save(executor.sealCheckpoint(), CheckpointTask.Save.Condition.NONE),
+                    WritePace.URGENT);
         }
         return SavedState.loadSnapshot(directory.resolve(name)).watermarkMicros();
     }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.ChangeResult;
 import io.seatlog.command.Command;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Metric;
 import io.seatlog.command.StateMachine;
@@ -21,11 +23,12 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a power loss of three replicas, the log of the first exceeds its instance store, and its execution hangs. */
 @Timeout(120)
@@ -72,24 +75,40 @@ class LongLogStartTest {
 
     LongLogStartTest() throws IOException {}
 
-    @BeforeEach
-    void writeLogsAndCutPower() throws Exception {
+    private void writeLogsAndCutPower(boolean changesEpoch) throws Exception {
         for (int index = 0; index < addresses.size(); index++) {
             Replica.initializeDataDirectory(createOptions(index));
             replicas.add(startReplica(index, 1 << 30, CompletableFuture.completedFuture(true)));
         }
         for (int count = 0; count < COMMAND_COUNT; count++) {
             executeCommand(replicas.getFirst(), COMMAND_BYTES);
+            if (changesEpoch && count == COMMAND_COUNT / 2) {
+                changeEpoch();
+            }
         }
-        // A start keeps the last seconds of the log in memory.
-        long endMicros = replicas.getFirst().readClusterMicros() + 5_000_000;
-        while (getMetric(replicas.getFirst(), Metric.DECIDED_WATERMARK_MICROS) < endMicros) {
-            Thread.sleep(50);
-        }
+        waitForRetention();
         replicas.forEach(Replica::close);
         replicas.clear();
         for (int index = 0; index < addresses.size(); index++) {
             MarkerFile.deleteMarker(createOptions(index));
+        }
+    }
+
+    private void changeEpoch() throws InterruptedException {
+        waitForRetention();
+        Replica proposer = replicas.getFirst();
+        assertThat(proposer.changeEpoch(proposer.getEpoch().createSuccessor()).join())
+                .isInstanceOf(ChangeResult.Committed.class);
+        while (replicas.stream().anyMatch(replica -> replica.getEpoch().number() == Epoch.FIRST_NUMBER)) {
+            Thread.sleep(50);
+        }
+    }
+
+    /** A start keeps the last seconds of each epoch's log in memory. */
+    private void waitForRetention() throws InterruptedException {
+        long endMicros = replicas.getFirst().readClusterMicros() + 5_000_000;
+        while (getMetric(replicas.getFirst(), Metric.DECIDED_WATERMARK_MICROS) < endMicros) {
+            Thread.sleep(50);
         }
     }
 
@@ -99,8 +118,10 @@ class LongLogStartTest {
         replicas.forEach(Replica::close);
     }
 
-    @Test
-    void peersServeBeforeTheLogHasExecuted() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void peersServeBeforeTheLogHasExecuted(boolean changesEpoch) throws Exception {
+        writeLogsAndCutPower(changesEpoch);
         Replica laggard = startLaggard();
         for (int index = 1; index < addresses.size(); index++) {
             replicas.add(startReplica(index, 1 << 30, CompletableFuture.completedFuture(true)));
@@ -117,6 +138,7 @@ class LongLogStartTest {
 
     @Test
     void stopsWithoutFailureBeforeTheLogHasExecuted() throws Exception {
+        writeLogsAndCutPower(/* changesEpoch= */ false);
         Replica laggard = startLaggard();
         while (mayExecute.getNumberOfDependents() == 0) {
             Thread.sleep(10);

@@ -71,7 +71,7 @@ final class EpochProcess extends SimulatedProcess {
                 new ObservingListener(config.getEpoch(), () -> readSnapshot(config)));
         machine.checkNoFalseDamage();
 
-        inputEpoch = storage.core().getConfig().getEpoch();
+        inputEpoch = storage.core().getExecutorConfig().getEpoch();
         Seal openingSeal = storage.core().getConfig().membership().openingSeal();
         if (openingSeal != null) {
             // A sync that fails can still have written the record.

@@ -11,16 +11,22 @@ import io.seatlog.command.Member;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Promotion;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.EnvelopeDecoder;
+import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.HeapPlanner;
+import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
+import io.seatlog.core.model.TimestampVector;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
 import io.seatlog.simulator.Violation.Property;
 import io.seatlog.storage.SimulatedDisk;
+import io.seatlog.storage.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -810,9 +816,69 @@ class EpochChangeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/start-waits-for-long-log.md", withExceptions = AssertionError.class)
     void restoringMemberCompletesAQuorumAfterAChange() {
         assertThat(submitBesideRestoringMember(/* changesEpoch= */ true)).isEqualTo(Outcome.EXECUTED);
+    }
+
+    @Test
+    void restoringMemberKeepsItsStateThroughTwoChanges() {
+        runScript(3, () -> {
+            advanceTime(3 * SECOND);
+            getHost(2).stopProcess();
+            getHost(2).restoreMicros = 20 * SECOND;
+            getHost(2).startProcess();
+            for (long number = 2; number <= 3; number++) {
+                advanceTime(3 * SECOND);
+                requestChange(0, getEpoch().createSuccessor());
+                advanceTime(3 * SECOND);
+                assertThat(getProcess(2).pipeline.getEpoch().number()).isEqualTo(number);
+            }
+            getHost(2).stopProcess();
+            getHost(2).restoreMicros = 0;
+            getHost(2).startProcess();
+            waitUntil(simulation::areAllMembersServing);
+
+            assertThat(getProcess(2).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL))
+                    .isZero();
+        });
+    }
+
+    /** Release 0.3.0 could announce the timestamps of a replica with a fast clock as unused. */
+    @Test
+    void changeOfEpochFreesTimestampsThatAreDecidedHoursAhead() {
+        runScript(3, () -> {
+            advanceTime(3 * SECOND);
+            getHost(2).stopProcess();
+            appendUnusedTimestamps(getHost(2), 36_000 * SECOND);
+            getHost(2).startProcess();
+            advanceTime(10 * SECOND);
+            assertThat(getProcess(2).getStatus().state()).isEqualTo(LogStatus.State.CATCHING_UP);
+
+            requestChange(0, getEpoch().createSuccessor());
+
+            waitUntil(() -> getEpoch().number() == 2 && simulation.areAllMembersServing());
+            assertThat(submitRequest(2)).isEqualTo(Outcome.EXECUTED);
+        });
+    }
+
+    private static void appendUnusedTimestamps(EpochHost host, long leadMicros) {
+        List<Envelope> records = new ArrayList<>();
+        try (var log = WriteAheadLog.read(
+                host.disk,
+                host.createConfig(Lookahead.AUTO).identity(),
+                bytes -> records.add(new EnvelopeDecoder(3).decode(bytes)))) {
+            Envelope last = records.getLast();
+            var unused = new Interval(host.getWallMicros() + SECOND, host.getWallMicros() + leadMicros);
+            List<Message> messages = List.of(
+                    new Message.ProposerState(0, TimestampVector.createZero(3), unused.through()),
+                    new Message.CommitNop(host.index, List.of(unused)));
+            log.startWriting(host.context.scenario().segmentBytes());
+            log.append(
+                    new EnvelopeEncoder()
+                            .encode(new Envelope(last.epoch(), last.incarnation(), last.position() + 1, messages)),
+                    unused.through());
+            log.sync();
+        }
     }
 
     private Outcome submitBesideRestoringMember(boolean changesEpoch) {

@@ -265,6 +265,17 @@ final class CoreComponents {
         dispatcher.finishStep();
     }
 
+    /** Replays the successor of {@code seal}. The executor first gets all that {@code previous} has replayed. */
+    void continueReplayFrom(CoreComponents previous, Seal seal) {
+        previous.snapshots.start();
+        previous.feed.finishExecution(() -> {});
+        previous.outbox.takeOutput(0, false, _ -> false, 0).executorInputs().forEach(outbox::sendToExecutor);
+        feed.startEpoch(previous.feed, seal, true);
+        checkpoints.continueFrom(previous.checkpoints, true);
+        replayLimit.setCheckpointWatermark(seal.getEndMicros());
+        clock.setLastKnownMicros(seal.getEndMicros());
+    }
+
     /** Starts in the successor of {@code seal}, with the log, clock and executor of {@code previous}. */
     void continueFrom(CoreComponents previous, Seal seal, boolean hasState) {
         Epoch previousEpoch = previous.config.getEpoch();

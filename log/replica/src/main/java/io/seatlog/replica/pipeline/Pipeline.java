@@ -70,7 +70,7 @@ public final class Pipeline implements CommandLog {
         backupCapture = new BackupCapture(this::getStatus, () -> protocol.addAction(this::captureIfBackupDue));
         var durabilityGate = new DurabilityGate(listener);
         var coreExecutor = new Executor(
-                core.getConfig(),
+                core.getExecutorConfig(),
                 stateMachine,
                 ExecutionListener.combineListeners(listener, durabilityGate),
                 this::onExecutorOutput,

@@ -19,7 +19,7 @@ public final class ReplayLimit {
 
     private final HeapBudget heap;
     private final InstanceStore store;
-    private final long checkpointWatermark;
+    private long checkpointWatermark;
     private long storedMicros = Long.MAX_VALUE;
     private long sealMicros = Long.MAX_VALUE;
     private long nextCheckBytes;
@@ -29,6 +29,11 @@ public final class ReplayLimit {
         this.store = store;
         this.checkpointWatermark = checkpointWatermark;
         nextCheckBytes = heap.maxStoreBytes();
+    }
+
+    /** Call it before the first record of an epoch whose first state follows from the earlier records. */
+    public void setCheckpointWatermark(long watermark) {
+        checkpointWatermark = watermark;
     }
 
     /** Call it after the store has applied {@code message}. */
@@ -55,7 +60,7 @@ public final class ReplayLimit {
     }
 
     /** Keeps as much for the peers' pulls as a running replica does. */
-    private void dropInstances() {
+    public void dropInstances() {
         // In a log without a stored time, only the decisions show which time has passed.
         long executableMicros =
                 Math.min(Math.min(storedMicros, sealMicros), findDecidedThrough() - Timeouts.MAX_ABSTENTION_LEAD);

@@ -14,6 +14,7 @@ import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.rejoin.Rejoin;
 import io.seatlog.core.protocol.results.ExecutorFeed;
 import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +40,7 @@ public final class EpochRetirement {
     private static final long NOTICE_INTERVAL_MICROS = 50_000;
     private static final long UNSOLICITED_NOTICE_INTERVAL_MICROS = 250_000;
 
-    /** @param hasState whether the executor has the state at the start of the successor of {@code seal} */
+    /** @param hasState whether the executor has the state at the start of the successor of {@code seal}, or is certain to reach it */
     public record Departure(Seal seal, boolean hasState) {}
 
     private final Membership membership;
@@ -62,6 +63,9 @@ public final class EpochRetirement {
     private long nextUnsolicitedNoticeAt;
     private boolean isFinishingExecution;
     private boolean hasFinishedExecution;
+
+    /** Whether the executor has been given inputs that take it to the end of the epoch. */
+    private boolean isFinalStateQueued;
 
     /** Has opened an epoch without this replica. */
     private @Nullable Seal removingSeal;
@@ -191,11 +195,14 @@ public final class EpochRetirement {
 
     /** After a notice, has the executor show what the files determine, however long a restore or a backlog takes. */
     void finishExecutionIfNoticed() {
-        if (noticedSeal != null
-                && !isFinishingExecution
-                && !feed.isPaused()
-                && !isAwaitingDecisions(noticedSeal)
-                && needsExecution(noticedSeal)) {
+        if (noticedSeal == null || feed.isPaused()) {
+            return;
+        }
+        if (!isFinalStateQueued && canLeaveBeforeExecution(noticedSeal)) {
+            isFinalStateQueued = true;
+            store.logAnnouncements();
+            feed.finishExecution(() -> {});
+        } else if (!isFinishingExecution && !isAwaitingDecisions(noticedSeal) && needsExecution(noticedSeal)) {
             isFinishingExecution = true;
             feed.finishExecution(() -> hasFinishedExecution = true);
         }
@@ -207,7 +214,7 @@ public final class EpochRetirement {
             return null;
         }
         if (noticedSeal != null) {
-            if (isNext(noticedSeal) && hasFinalState()) {
+            if (isNext(noticedSeal) && (hasFinalState() || isFinalStateQueued)) {
                 return new Departure(noticedSeal, true);
             }
             boolean mustWait =
@@ -234,6 +241,14 @@ public final class EpochRetirement {
 
     private boolean hasFinalState() {
         return closingSeal != null && feed.getProgress().watermark() == closingSeal.getEndMicros();
+    }
+
+    /** The next epoch may need this replica's votes. A shorter lag is awaited, since clients may still get its results. */
+    private boolean canLeaveBeforeExecution(Seal seal) {
+        return isNext(seal)
+                && !hasFinalState()
+                && clock.getClusterMicros() - feed.getProgress().watermark() > Timeouts.REQUEST_DEADLINE
+                && store.canExecuteThrough(seal.getEndMicros());
     }
 
     private boolean isNext(Seal seal) {

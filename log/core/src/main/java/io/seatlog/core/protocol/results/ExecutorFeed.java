@@ -125,7 +125,10 @@ public final class ExecutorFeed {
         deferredDecisions.clear();
     }
 
-    /** Starts the executor's next epoch, in which the state of {@code previous} continues if {@code hasState}. */
+    /**
+     * Starts the executor's next epoch, in which the state of {@code previous} continues if {@code hasState}. An executor that has
+     * yet to reach that state counts as restoring it.
+     */
     public void startEpoch(ExecutorFeed previous, Seal seal, boolean hasState) {
         outbox.sendToExecutor(new ExecutorInput.StartEpoch(seal, hasState));
         hasRestoredSnapshot = previous.hasRestoredSnapshot;
@@ -141,6 +144,10 @@ public final class ExecutorFeed {
         if (hasState) {
             store.adoptSnapshot(seal.getEndMicros());
             Arrays.fill(fedThrough, seal.getEndMicros());
+            restoredWatermark = seal.getEndMicros();
+        }
+        if (last.watermark() < restoredWatermark) {
+            store.setInheritedBytes(previous.store.getRetainedBytes());
         }
     }
 

@@ -42,6 +42,11 @@ public final class InstanceStore {
 
     private long uncachedThrough;
     private long retainedBytes;
+    private long inheritedBytes;
+
+    /** The highest timestamp of a committed instance or of its dependencies. */
+    private long highestCommittedTimestamp;
+
     private long untakenCommandBytes;
 
     public InstanceStore(int replicaCount, Outbox outbox) {
@@ -100,6 +105,16 @@ public final class InstanceStore {
         return interval.isEmpty() || logs.stream().allMatch(log -> log.decided.encloses(interval));
     }
 
+    /** Whether the executor can be given every instance up to {@code through} with its decision, after the epoch's first state. */
+    public boolean isCompleteThrough(long through) {
+        return isDecidedAfterSnapshot(through) && logs.stream().allMatch(log -> log.known.getPrefixEnd() >= through);
+    }
+
+    /** Whether the execution is certain to reach {@code through}, since no committed instance can wait for an undecided one. */
+    public boolean canExecuteThrough(long through) {
+        return isCompleteThrough(Math.max(through, highestCommittedTimestamp));
+    }
+
     public long getTruncatedThrough() {
         return truncatedThrough;
     }
@@ -110,7 +125,12 @@ public final class InstanceStore {
     }
 
     public long getRetainedBytes() {
-        return retainedBytes;
+        return retainedBytes + inheritedBytes;
+    }
+
+    /** Counts the instances of earlier epochs that wait for the executor in {@link #getRetainedBytes}. */
+    public void setInheritedBytes(long byteCount) {
+        inheritedBytes = byteCount;
     }
 
     /** Returns the next instance that has become decided. */
@@ -371,6 +391,8 @@ public final class InstanceStore {
     private void applyCommit(Instance instance, TimestampVector deps) {
         checkState(!instance.isDecided(), "instance %s is decided, but now commits with %s", instance.id, deps);
         instance.committedDeps = deps;
+        highestCommittedTimestamp =
+                Math.max(highestCommittedTimestamp, Math.max(instance.timestamp, deps.getMaximum()));
         getLog(instance.id.coordinator()).decided.add(Interval.createSingleton(instance.timestamp));
         newlyDecided.add(instance);
     }
