@@ -16,10 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,9 +32,6 @@ import picocli.CommandLine.Option;
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class ServerCommand implements Callable<Integer> {
-    /** A hung thread must not outlast SIGTERM. The systemd unit sends SIGKILL after 30 s. */
-    private static final int STOP_TIMEOUT_SECONDS = 20;
-
     /** Both are typical of a catalog that is half sold. */
     private static final long HEAP_BYTES_PER_SEAT = 20;
 
@@ -74,10 +68,11 @@ final class ServerCommand implements Callable<Integer> {
     }
 
     /** A start needs no cleanup, since storage opens after a crash at any step. */
-    private void stopServer() throws InterruptedException, ExecutionException, TimeoutException {
+    private void stopServer() {
         SeatServer server = startedServer;
         if (server != null) {
-            CompletableFuture.runAsync(server::close).get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            StopTimeout.startTimeout();
+            server.close();
         }
     }
 
@@ -134,6 +129,11 @@ final class ServerCommand implements Callable<Integer> {
         ProcessSupervision.setStopping(false);
         try {
             server.awaitTermination();
+        } catch (ExecutionException exception) {
+            if (!(exception.getCause() instanceof EarlierClusterException)) {
+                StopTimeout.startTimeout();
+            }
+            throw exception;
         } finally {
             ProcessSupervision.setStopping(true);
         }
