@@ -393,9 +393,6 @@ public final class ClusterClock {
         }
         restoreAbandonedTime(readings, establishedOffset);
         slewOffset(readings, elapsedMicros / SLEW_DIVISOR);
-        if (clockCount == replicaCount && readings.clampToMajority(offset) - offset > FutureRequestId.MAX_LEAD_MICROS) {
-            offset = readings.clampToMajority(offset);
-        }
         boolean hadAgreed = Math.abs(leadOverMajority) <= ALERT_THRESHOLD;
         leadOverMajority = offset - readings.clampToMajority(offset);
         disagreementCount += hadAgreed && Math.abs(leadOverMajority) > ALERT_THRESHOLD ? 1 : 0;
