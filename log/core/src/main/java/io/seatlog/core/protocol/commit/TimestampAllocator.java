@@ -123,9 +123,7 @@ public final class TimestampAllocator {
         CoordinatorLog log = store.getLog(config.self());
         long closedThrough = Math.max(Math.max(log.getClosedThrough(), log.decided.getMaximum()), findBlockedThrough());
         long usedThrough = Math.max(lastTimestamp, rejoin.getRejoinThrough());
-        long timestamp = Math.max(closedThrough, usedThrough) + 1;
-        boolean isBeyondLimit = rejoin.isVoting() && timestamp > rejoin.getLimit() + 60_000_000;
-        return Math.max(clock.getClusterMicros(), isBeyondLimit ? previousTimestamp + 1 : timestamp);
+        return Math.max(clock.getClusterMicros(), Math.max(closedThrough, usedThrough) + 1);
     }
 
     /** Returns the timestamp through which too few of the peers in contact take part in ballot 0 to form a quorum. */
