@@ -24,6 +24,7 @@ final class EpochObserver {
         LEARNER_FOUNDED,
         STARTED_WITHOUT_FOUNDING,
         STARTED_WITHOUT_STATE,
+        STARTED_BEFORE_EXECUTION,
         CHANGE_COMMITTED,
         CHANGE_REFUSED,
         CHANGE_LOST_RACE,
@@ -103,6 +104,8 @@ final class EpochObserver {
                         record.epoch().number());
             }
             coverage.addCount(Event.STARTED_WITHOUT_STATE, started.hasState() ? 0 : 1);
+            coverage.addCount(
+                    Event.STARTED_BEFORE_EXECUTION, started.hasState() && (reachedMask >> host.index & 1) == 0 ? 1 : 0);
             reachedMask &= ~(1 << host.index);
             reportStep(host, Event.START_SYNCED);
         }
