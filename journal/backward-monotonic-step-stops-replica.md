@@ -27,6 +27,11 @@ The same tester then stalled a replica with 100 steps of 0.9 s, so steps that th
 was ready and its seat map hung, in 4 of 4 runs. The server now reads the clock before it creates a timer, and the start fails with the same message, in 4 of 4. A first version reported the step on
 another thread, which met a half-constructed replica. `largeBackwardStepBeforeTheFirstReaderFailsOneCheck` covers the check; that the server calls it was shown only on processes, with a preloaded library.
 
-Further steps during the stop delay the exit by the time that the clock loses, as a fourth tester showed. Every timeout of the JVM uses that clock, so this is left to the supervisor's SIGKILL. It has no test.
+**Steps during the stop** delayed the exit by the time that the clock lost, as a fourth tester showed. That was first left to the supervisor's SIGKILL, but no supervisor sends it to a process that stops by itself, and that stop had no timeout at all.
+Every timed wait of the JVM uses the clock, and the wall clock can step with it. So `StopTimeout` polls, adds up only the forward steps, and halts the process after 20 s.
+It costs up to one core during a stop. An embedded `close()` has no such limit.
 
-**Tests.** In `MonotonicClockTest`, `continuesAfterBackwardStepOfAwakeClock` and `reportsLargeBackwardStepOnceToEachExistingReader`.
+STOPRESULT
+The timeout loses the intervals in which its thread had no core during a step: with 20 steps per second and a load average of 250, one exit took 35 s, and one had not come after 45 s.
+
+**Tests.** In `MonotonicClockTest`, `continuesAfterBackwardStepOfAwakeClock` and `reportsLargeBackwardStepOnceToEachExistingReader`. `StopTimeoutTest` covers the sum; the exit was shown only on processes.

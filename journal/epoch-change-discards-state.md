@@ -23,7 +23,7 @@ that it lacked the state, and no start read the earlier records again. The comma
   It fails if a log says that it has the state but does not yield it. The simulator takes such a backup at every start of an epoch.
 - `EpochStatus.has_state` says that the executor has passed the epoch's start, and the command line counts only that.
 
-**Cost.** A replica that restarts during a change joins the next epoch after its restore. It could not have executed sooner, but it could have voted.
+**Cost.** A replica that restarts during a change joins the next epoch after its restore. It could not have executed sooner, but it could have voted, which it [now does](epoch-waits-for-executor.md).
 
 **Why no check found it.** A simulated restore took no time, stalls ended within 8 s and rarely met a crash at that step, and the model had no executor: having the state was one flag.
 Now the simulator has restores of up to 12 s, crashes all other members at the first start of an epoch, and checks that no reporter leaves without the state.

@@ -7,12 +7,13 @@ A model listed every case in the documents of 0.5.0 in which the cluster hangs o
 
 | Case | Why nothing may end the wait |
 |---|---|
-| After three or more reboots, the cluster needs all five, or `--trust-disk` | Three rebooted replicas, of which one has an old disk, can look exactly like three intact ones, and would forget a sale. [Five alternatives](old-disks.md#options) were unsafe, slower for every command, or need special hardware. |
-| Rarely, all five wait for the operator | Two histories fit the disks, depending on which are old. Either choice can undo an acknowledged command. |
+| After three or more reboots, the cluster needs all five, or `--trust-disk` | Three rebooted replicas, of which one has an old disk, can look exactly like three intact ones, and would forget a sale. [Five alternatives](old-disks.md#options) were unsafe, slower for every command, or need special hardware. [Ending the wait](old-disks.md#do-the-checks-find-mistakes) failed 20 of 1,055 seeds. |
+| Rarely, all five wait for the operator | Two histories fit the disks, depending on which are old. Either choice can undo an acknowledged command. It [took 14 of 64,000 seeds](old-disks.md#price-in-availability). |
 | Results differ, and no independent quorum confirms one side | Copies of one state share its fault. Counting them separately [was tried](wrong-replica-outvotes-correct-ones.md), and let a wrong state stop the correct replicas. |
+| All machines were frozen, or started with wrong clocks | Following the wall clocks [was tried](correct-clocks-and-nothing-executes.md#an-attempt-to-follow-the-wall-clocks), and moves cluster time ahead after a wrong step. |
 | Fewer than f+1 feed disks write | The log is then the only durable copy of the changes. Accepting commands would fill its disk, or [drop them](unwritten-changes-are-evicted.md). |
 | The peers' gRPC ports are closed, and a replica needs a snapshot | A snapshot skips changes. Unless this feed or f+1 others are known to have them, f further faults could lose them, and only those ports tell. Sending the feed over the peer port would end that dependency, but is a second transport for it. |
-| A failed feed disk, and a log of two epochs | The start replaces that log by a checkpoint, so f+1 peers' feeds must have its changes. Without as many, the cluster would refuse commands anyway, by the fourth row. A log that is merely long no longer waits. |
+| A failed feed disk, and a log that [must execute before the start](epoch-waits-for-executor.md) | The start replaces that log by a checkpoint, so f+1 peers' feeds must have its changes. Without as many, the cluster would refuse commands anyway, by the fourth row. A log that is long, or merely spans two epochs, no longer waits. |
 | A full disk or a failed fsync stops the replica at each start | It could save no vote. After a failed fsync, the file's content is unknown until it is read again. The others serve, and the first start with room recovers unaided. |
 | A reader needs a new configuration after a restore | The restored cluster has another ID and history. Following it unasked would take back sales that the reader has shown. |
 | The same, after all members were replaced in its absence | It knows no address of a current member, so no message can reach one. |

@@ -29,11 +29,6 @@ It was not repeated at full size.
 
 **Cost.** The laggard executes beside the live traffic, and can use that eighth beyond its budget. It saves no checkpoint before it has finished, so a crash repeats the work. A stop waits for the current step.
 
-**Left open.** A log that spans two epochs is still executed before the start. That takes a crash between a change of members and the next checkpoint.
-`EpochReplayTest.logOfTwoEpochsDoesNotDelayTheStart` is expected to fail.
-
-An independent tester (a model) found a second gap. If the epoch changes while a replica still executes its log or restores its state, it stays in the old epoch until it has finished, and so casts no vote in the new one.
-With another of three replicas killed, the cluster refused commands for 19 s. The wait is deliberate: a replica that leaves without the final state withdraws a copy that the epoch may need. Refusing the change beside such a member
-would not help if it restarts just afterwards. Entering the epoch with the state still to come would, but was not tried. `EpochChangeTest.restoringMemberCompletesAQuorumAfterAChange` is expected to fail.
+A log of two epochs, and a change of epoch during that execution, were [fixed later](epoch-waits-for-executor.md).
 
 **Tests.** `LongLogStartTest.peersServeBeforeTheLogHasExecuted` hangs in the start without the fix. `LoggedInstancesTest` shuffles the log. The simulator's starts use the new path, which a sweep counts as `LONG_LOG`.
