@@ -27,10 +27,12 @@ A start does the same at each `EpochStarted` record (`ReplicaCore.continueReplay
 
 **Cost.** One maximum per commit. Until its executor has reached the new epoch, the replica reports the progress that it had when it left.
 
-**On processes,** the tester's case executed 10 of 10 commands beside the killed replica, instead of none. The power loss ran only with replicas in one process.
+**On processes,** the tester's case executed 10 of 10 commands beside the killed replica, instead of none.
+After a power loss of all three during that execution, a peer sold a seat after 23 s, on a busy machine. The laggard served after 89 s from its own log of two epochs, with every sale and the same feed.
 
 **Why no check found it.** A simulated start takes no time, and the sweep requires progress only after the faults and slow restores have ended. It now counts `STARTED_BEFORE_EXECUTION`,
 and at each such start, an offline backup must reach the new epoch from the files alone.
 
 **Tests.** `EpochChangeTest.restoringMemberCompletesAQuorumAfterAChange` and `EpochReplayTest.logOfTwoEpochsDoesNotDelayTheStart` failed before.
 `restoringMemberKeepsItsStateThroughTwoChanges` and `LongLogStartTest.peersServeBeforeTheLogHasExecuted` add two changes in a row, and a power loss with long logs in both epochs.
+`FailedFeedDiskTest` required that a replica without any feed cannot start on a log of two epochs. It now requires that it starts, and keeps that log.

@@ -8,6 +8,7 @@ import com.google.common.collect.ObjectArrays;
 import io.seatlog.cluster.PortLayout;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.replica.SavedState;
 import io.seatlog.server.SeatServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A log of two epochs is executed before the start, and may be given up only once the changes are in enough feeds. */
+/** A log of two epochs needs no feed for the start, but may be given up only once the changes are in enough feeds. */
 @Tag("slow")
 @Timeout(180)
 @SuppressWarnings("try")
@@ -26,7 +27,7 @@ class FailedFeedDiskTest {
     Path directory;
 
     @Test
-    void replicaWithoutAFeedDiskStartsOnceItsPeersHaveTheChanges() throws Exception {
+    void replicaWithoutAnyFeedStartsAndKeepsItsLog() throws Exception {
         TestDeployment deployment = TestDeployment.createPlaintext(directory);
         deployment.initializeReplicas();
         ClusterConfig config = deployment.config;
@@ -44,14 +45,18 @@ class FailedFeedDiskTest {
                 requireSuccess(runCommand("capacity", "seat_count=" + (config.getSeatCount() + 1)));
                 requireSuccess(runCommand("hold", 2, "--owner", 42, "--replica", "tokyo", "--timeout", "60s"));
             }
-            assertThatThrownBy(() -> SeatServer.start(configWithoutFeedPeers, "tokyo", tokyoDirectory))
-                    .hasMessageContaining("the log must be executed before the start");
+            assertStartFindsSale(configWithoutFeedPeers, tokyoDirectory);
+            assertThatThrownBy(() -> SavedState.loadSnapshot(tokyoDirectory)).hasMessageContaining("holds no snapshot");
 
-            try (var _ = SeatServer.start(config, "tokyo", tokyoDirectory)) {
-                assertThat(runCommand("get", 1, "--replica", "tokyo", "--timeout", "60s")
-                                .output())
-                        .contains("SOLD");
-            }
+            assertStartFindsSale(config, tokyoDirectory);
+        }
+    }
+
+    private void assertStartFindsSale(ClusterConfig config, Path dataDirectory) throws Exception {
+        try (var _ = SeatServer.start(config, "tokyo", dataDirectory)) {
+            assertThat(runCommand("get", 1, "--replica", "tokyo", "--timeout", "60s")
+                            .output())
+                    .contains("SOLD");
         }
     }
 
