@@ -32,6 +32,6 @@ Every timed wait of the JVM uses the clock, and the wall clock can step with it.
 It costs up to one core during a stop. An embedded `close()` has no such limit.
 
 With a step every 0.5 s, a replica that failed or got SIGTERM now exited after 22 s, and before had not after 45 s.
-The timeout loses the intervals in which its thread had no core during a step: with 20 steps per second and a load average of 250, one exit took 35 s, and one had not come after 45 s.
+The timeout loses the intervals in which its thread had no core during a step. A first version yielded its core; with 20 steps per second and a load average of 250, one exit took 35 s, and one had not come after 45 s.
 
 **Tests.** In `MonotonicClockTest`, `continuesAfterBackwardStepOfAwakeClock` and `reportsLargeBackwardStepOnceToEachExistingReader`. `StopTimeoutTest` covers the sum; the exit was shown only on processes.

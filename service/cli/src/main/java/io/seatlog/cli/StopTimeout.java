@@ -24,7 +24,7 @@ final class StopTimeout {
         long remainingNanos = duration.toNanos();
         long previousNanos = nanoClock.getAsLong();
         while (remainingNanos > 0) {
-            Thread.yield();
+            Thread.onSpinWait();
             long nanos = nanoClock.getAsLong();
             remainingNanos -= Math.max(0, nanos - previousNanos);
             previousNanos = nanos;
