@@ -229,8 +229,10 @@ The five seeds that had failed `PROGRESS` have other schedules today and pass, w
 The first four ran on e65c568a and two later builds, up to 3792968e. **None has the later changes to admission, the links and the replay of long logs.** A regression seed
 [failed](slow-peer-moves-timestamps-ahead.md) after those. Seeds with `--epochs` have no wrong clocks.
 
-Three checks that had been loosened stay as they are. They were reviewed, not run in their strict form:
+Three checks that had been loosened stay as they are. Each ran in its strict form on 031628b1, and the seeds that failed pass the current one.
 
-- The simulated operator waits until f+1 members have started an epoch, as `EpochAdmin` does. Acting earlier would test another procedure.
-- `StoreCredit` allows votes that a quorum needs, and `FullLaggardSimulationTest` fails [without that](store-limit-check-kept-exemptions.md).
-- `Simulation.scaleTimeout` lengthens the deadline only for round trips above 250 ms, which the promise excludes. The 5 s for an answer are not scaled.
+| Strict form | Seeds | Failures | Why it is wrong |
+|---|---|---|---|
+| The operator acts on an epoch that one member has started, not f+1 | 2,208 from 70,000,001, with `--epochs` | 70000929 | One replica grew to three. Its disk was wiped when only it had started the new epoch, and the two learners then waited for it. That is one lost disk with f=0, and `EpochAdmin` had not reported success. |
+| A full store gets no `StoreCredit` | 1,119 from 71,000,001 | None, but both cases of `FullLaggardSimulationTest` | It forbids [votes that the only quorum needs](store-limit-check-kept-exemptions.md), and the documented reserve. |
+| `PROGRESS` allows 5 s on any route | The same | 71000037, 71000111, 71001061 | Their quorums were connected over three, four and two hops of up to 125 ms, and the promise excludes round trips above 250 ms. Each attempt must still be executed or refused within 5 s. |
