@@ -129,7 +129,18 @@ public final class RecoveryTrigger {
         int instanceCount = store.getLog(coordinator).instances.countEntries(decidedThrough[coordinator], through);
         long stagger = detector.scaleRecoveryTimeout(Timeouts.RECOVERY_STAGGER)
                 + instanceCount * Timeouts.RECOVERY_PER_INSTANCE;
-        return now - neededSince[coordinator] >= getRank(coordinator) * stagger ? through : 0;
+        return now - neededSince[coordinator] >= getRank(coordinator) * stagger && !areAllPeersSilent(now)
+                ? through
+                : 0;
+    }
+
+    /**
+     * A replica that receives nothing would lose the replies to its ballot, and preempt those that it has not heard of. The
+     * next heartbeat ends the wait. See journal/faulty-recoverers-preempt-ballots.md.
+     */
+    private boolean areAllPeersSilent(long now) {
+        return !detector.getPeers().isEmpty()
+                && detector.getPeerMask(peer -> now - peer.heartbeatReceivedAt <= Timeouts.MIN_SUSPICION) == 0;
     }
 
     /** Like {@link #findRecoveryEnd}. All replicas are up, so the first one that does not trail needs no substitute. */
