@@ -114,6 +114,13 @@ class EpochReplayTest {
             return appendRecord(new Message.CommitNop(0, List.of(new Interval(timestamp, timestamp + 2 * SECOND))));
         }
 
+        LogWriter proposeAtEpochStart() {
+            timestamp = previousTimestamp + 1000;
+            Proposal proposal = createProposal(new Batch(new byte[0], 0));
+            previousTimestamp = timestamp;
+            return appendRecord(new Message.Payload(proposal));
+        }
+
         /** Commits an instance that applies nothing, and depends on undecided timestamps. */
         LogWriter commitAfterGap() {
             previousTimestamp = timestamp + 4 * SECOND;
@@ -230,6 +237,21 @@ class EpochReplayTest {
                 log -> log.commitCommand().commitSeal().startEpoch(false).commitCommand());
 
         assertThat(startReplica("replica")).containsExactly("", "");
+    }
+
+    @Test
+    void undecidedInstanceInTheFirstSecondOfAnEpochLeavesItsFinalStateUndetermined() {
+        writeLog(
+                "replica",
+                log -> startSecondEpoch(log)
+                        .proposeAtEpochStart()
+                        .commitCommand()
+                        .commitSeal()
+                        .reachEnd()
+                        .startEpoch(false));
+
+        // Only the execution before the start can tell. The second command conflicts with no undecided instance.
+        assertThat(startReplica("replica").getFirst()).isEqualTo("12");
     }
 
     @Test

@@ -110,9 +110,12 @@ public final class InstanceStore {
         return isDecidedAfterSnapshot(through) && logs.stream().allMatch(log -> log.known.getPrefixEnd() >= through);
     }
 
-    /** Whether the execution is certain to reach {@code through}, since no committed instance can wait for an undecided one. */
+    /**
+     * Whether the execution is certain to reach {@code through}, since no committed instance can wait for an undecided one. Unlike
+     * {@link #isDecidedAfterSnapshot}, it exempts no instance: the state at an epoch's start reflects none of that epoch.
+     */
     public boolean canExecuteThrough(long through) {
-        return isCompleteThrough(Math.max(through, highestCommittedTimestamp));
+        return getDecidedWatermark() >= Math.max(through, highestCommittedTimestamp);
     }
 
     public long getTruncatedThrough() {
