@@ -6,6 +6,7 @@
 
 **Fix.** A later attempt asks only for the rest of the wait. A longer deadline was the alternative, but would add one wait per silent replica. Java's stream has heartbeats instead.
 The next poll returned to the paused replica after its suspicion of 5 s, and lost another wait. Long polls now prefer the replicas whose last attempt succeeded.
+The first version read the caller's query again for each attempt, so a reused object gave another filter's page. A reviewer (a model) found that; the query is now read once.
 
 **Cost.** A consumer can stay on a more distant replica, as in Java. A paused replica looks like an idle feed until the wait ends, so `waitMs` bounds the time to fail over.
 

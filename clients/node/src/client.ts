@@ -166,7 +166,9 @@ export class SeatlogClient {
 
   /** Returns one page of the successful changes. */
   async readChanges(query: api.ChangeQuery): Promise<api.ChangePage> {
-    const formatPath = (waitMs: number | undefined) => `/v1/changes${formatQuery({ ...query, waitMs })}`;
+    // The caller may reuse its query before a retry.
+    const snapshot = structuredClone({ ...query });
+    const formatPath = (waitMs: number | undefined) => `/v1/changes${formatQuery({ ...snapshot, waitMs })}`;
     // The replica rejects a value out of range. An untyped caller can pass a string.
     const waitMs = Math.min(Math.max(Number.parseInt(String(query.waitMs)) || 0, 0), MAX_WAIT_MS);
     return this.#readValue({

@@ -212,7 +212,10 @@ void test("the hedge of a long poll does not repeat its wait", async () => {
     createScript(200, { cursor: "b" })(response, "");
   };
   await (await connectClient([sendPage])).readChanges({ cursor: "a", waitMs: 300 });
-  await (await connectClient([staySilent, sendPage])).readChanges({ cursor: "a", waitMs: 300 });
+  const query = { cursor: "a", waitMs: 300 };
+  const page = (await connectClient([staySilent, sendPage])).readChanges(query);
+  query.cursor = "reused";
+  await page;
   assert.deepEqual(paths, ["/v1/changes?cursor=a&waitMs=300", "/v1/changes?cursor=a&waitMs=0"]);
 });
 

@@ -270,18 +270,13 @@ class SeatlogClient:
         wait_ms: int = 0,
     ) -> ChangePage:
         """Returns one page of the successful changes after cursor, or else from start, or else from now."""
+        # The caller's sequences may change before a retry.
+        path = _append_query(
+            "/v1/changes", cursor=cursor, event=events, section=section, seat=seats, limit=limit, **{"from": start}
+        )
 
         def format_path(attempt_wait_ms: int) -> str:
-            return _append_query(
-                "/v1/changes",
-                cursor=cursor,
-                event=events,
-                section=section,
-                seat=seats,
-                limit=limit,
-                wait_ms=attempt_wait_ms,
-                **{"from": start},
-            )
+            return f"{path}{'&' if '?' in path else '?'}{urllib.parse.urlencode({'waitMs': attempt_wait_ms})}"
 
         # The replica rejects a value out of range.
         is_wait_valid = 0 <= wait_ms <= _MAX_WAIT_MS

@@ -202,6 +202,30 @@ class FailoverTest(unittest.TestCase):
         with mock.patch("seatlog._replica._start_thread", side_effect=RuntimeError("can't start new thread")):
             self.assertIsInstance(hold_seat(client), Refused)
 
+    @unittest.expectedFailure
+    def test_fork_copies_no_lock_of_a_handshake(self) -> None:
+        """handshake_lock stands for the locks that OpenSSL takes without the interpreter's lock."""
+        handshake_lock, is_connecting, has_forked = threading.Lock(), threading.Event(), threading.Event()
+
+        def connect_under_lock() -> None:
+            with handshake_lock:
+                is_connecting.set()
+                # A fork that waits for the handshake ends this by the timeout.
+                has_forked.wait(30)
+            raise ConnectionRefusedError
+
+        client = self.connect_client(EXECUTE)
+        with (
+            mock.patch("http.client.HTTPConnection.connect", side_effect=connect_under_lock),
+            ThreadPoolExecutor(1) as pool,
+        ):
+            pool.submit(hold_seat, client)
+            is_connecting.wait()
+            if (child_id := os.fork()) == 0:
+                os._exit(int(handshake_lock.locked()))
+            has_forked.set()
+        self.assertEqual(os.waitpid(child_id, 0)[1], 0)
+
     def test_learns_the_members_although_the_first_endpoint_is_dead(self) -> None:
         dead, refusing, executing = (self.start_replica(script, []) for script in (None, REFUSE, EXECUTE))
         dead.server_close()
@@ -291,8 +315,11 @@ class FailoverTest(unittest.TestCase):
             create_slow_page(0, [])(handler, request_id)
 
         self.connect_client(send_page).read_changes(cursor="a", wait_ms=300)
+        seats = [1]
+        self.connect_client(lambda *_: seats.append(2), send_page).read_changes(seats=seats)
         self.connect_client(FAILURES["silence"], send_page).read_changes(cursor="a", wait_ms=300)
-        self.assertEqual(paths, ["/v1/changes?cursor=a&waitMs=300", "/v1/changes?cursor=a&waitMs=0"])
+        queries = [path.removeprefix("/v1/changes?") for path in paths]
+        self.assertEqual(queries, ["cursor=a&waitMs=300", "seat=1&waitMs=0", "cursor=a&waitMs=0"])
 
     def test_long_poll_avoids_a_silent_replica_beyond_its_suspicion(self) -> None:
         paths: list[str] = []

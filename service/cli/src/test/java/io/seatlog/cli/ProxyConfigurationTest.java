@@ -383,14 +383,20 @@ class ProxyConfigurationTest {
         String path = "/v1/seat-map?seatCount=8";
         String read = formatCurl(nginx, path, AUTHORIZATION + " -I");
         assertThat(runScript("for _ in {1..20}; do " + read + "; done")).contains("X-Cache: HIT", "Age: 1");
-        assertThat(runScript(read + " >/dev/null; " + formatCurl(nginx, path, "-I")))
-                .startsWith("HTTP/1.1 401");
+        assertThat(sendBesideCachedMap(read, formatCurl(nginx, path, "-I"))).startsWith("401");
         for (String header : List.of("Sec-Fetch-Site: cross-site", "Origin: https://other.example")) {
-            assertThat(runScript(read + " >/dev/null; " + read + " -H '" + header + "'"))
-                    .startsWith("HTTP/1.1 403");
+            assertThat(sendBesideCachedMap(read, read + " -H '" + header + "'")).startsWith("403");
         }
-        assertThat(runScript(read + " >/dev/null; " + read + " -H 'Seatlog-Min-Epoch: " + deployment.config.clusterId()
-                        + "/9'"))
-                .startsWith("HTTP/1.1 503");
+        assertThat(sendBesideCachedMap(read, read + " -H 'Seatlog-Min-Epoch: " + deployment.config.clusterId() + "/9'"))
+                .startsWith("503");
+    }
+
+    /** Returns the response to {@code request} from its status code on. The reads around it have used one cache entry. */
+    private String sendBesideCachedMap(String read, String request) throws Exception {
+        String curl = read + request.replaceFirst("curl", " --next") + read.replaceFirst("curl", " --next");
+        return runScript("""
+                until heads=$(%s); [[ ${heads##*HTTP/1.1 } == *'X-Cache: HIT'* ]]; do :; done
+                echo "${heads#*HTTP/1.1 *HTTP/1.1 }"
+                """.formatted(curl));
     }
 }
