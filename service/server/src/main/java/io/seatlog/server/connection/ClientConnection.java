@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.util.concurrent.RejectedExecutionException;
@@ -21,6 +22,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     // By default the kernel takes megabytes at once, which hides for seconds that a slow client reads.
     private static final long MAX_UNSENT_KERNEL_BYTES = 64 << 10;
+    // States in Linux's tcp_info.
+    private static final int TCP_CLOSE = 7;
+    private static final int TCP_CLOSE_WAIT = 8;
     private static final AttributeKey<ClientConnection> KEY = AttributeKey.valueOf(ClientConnection.class, "instance");
 
     public final Channel channel;
@@ -36,6 +40,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private volatile boolean isEvicted;
     private volatile @Nullable StallDetector stallDetector;
     private long outboundBufferBytes;
+    private boolean hasReadBytes;
 
     private ClientConnection(Channel channel, boolean requiresToken) {
         this.channel = channel;
@@ -130,6 +135,11 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
+        // A handshake takes milliseconds. Those whose client has timed out would make all later ones time out too.
+        if (!hasReadBytes && requiresToken && isClosedByPeer()) {
+            isEvicted = true;
+        }
+        hasReadBytes = true;
         if (isEvicted) {
             ReferenceCountUtil.release(bytes);
         } else {
@@ -138,6 +148,15 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             countOutboundBuffer();
         }
         closeIfEvicted();
+    }
+
+    /** Netty reports that only after the preceding bytes. */
+    private boolean isClosedByPeer() {
+        if (!(channel instanceof EpollSocketChannel socket)) {
+            return false;
+        }
+        int state = socket.tcpInfo().state();
+        return state == TCP_CLOSE || state == TCP_CLOSE_WAIT;
     }
 
     @Override
