@@ -42,6 +42,6 @@ Single attempts during a growth from three to five took up to 1.1 s with waits o
 With waits of 500 ms and retries, commands took up to 12 s.
 
 The refusals after [a kill that followed a promotion](epochs.md#what-grew-with-the-state) repeat with newcomers whose executors are slower than the load. The crash alone causes none, since a lagging member votes.
-They need the next change: a member votes in a new epoch [only after it has executed the previous one](start-waits-for-long-log.md), and the quorum needs a newcomer.
+They need the next change, and then last about 3 s. By reading, the quorum needs a newcomer's execution, since an epoch [retires only once f+1 members have executed it](epoch-waits-for-executor.md).
 
 **Tests.** Three cases of `SaturatedCoresTest` and two of `EpochLatencyTest` are expected to fail. The others are their controls.

@@ -79,7 +79,7 @@ class EpochLatencyTest {
         assertThat(outcomes).containsOnly(Outcome.EXECUTED);
     }
 
-    /** The next epoch needs a newcomer's votes, which it casts only once it has executed the previous one. */
+    /** An epoch retires only once f+1 members have executed it, which needs a newcomer here. */
     @Test
     @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
     void crashAndChangeJustAfterThePromotionOfSlowExecutorsRefuseNothing() {
