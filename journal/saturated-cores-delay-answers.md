@@ -22,6 +22,8 @@ The table has library clients at 1,000 commands/s, and executors for 1,500, or f
 2. **The rate limit falls to its minimum.** Admission takes the wait for a core for a queue, which fewer commands do not shorten. Commands that were in flight on a crashed replica cannot be refused, and their retries get too few tokens.
 3. **One attempt takes over 2.5 s,** and ends as unknown. Its retry waits for admission again.
 
+The second needs no saturated core. With a pause beside disks for a quarter of 2,000 commands/s, 3 of 12 seeds took 6.3 to 7.7 s. In one trace, three retries were each refused after 1.5 s.
+
 ## What failed
 
 For the first cause, the Java client postponed the next attempt for up to 2 s while a refusal of the open ones would be final. These are the slowest answers of 12 seeds with waits of 60 to 100 ms for 8 s, and of 16 with two slow disks.
@@ -44,4 +46,4 @@ With waits of 500 ms and retries, commands took up to 12 s.
 The refusals after [a kill that followed a promotion](epochs.md#what-grew-with-the-state) repeat with newcomers whose executors are slower than the load. The crash alone causes none, since a lagging member votes.
 They need the next change, and then last about 3 s. By reading, the quorum needs a newcomer's execution, since an epoch [retires only once f+1 members have executed it](epoch-waits-for-executor.md).
 
-**Tests.** Three cases of `SaturatedCoresTest` and two of `EpochLatencyTest` are expected to fail. The others are their controls.
+**Tests.** Three cases of `SaturatedCoresTest`, two of `EpochLatencyTest` and one of `OverloadSimulationTest` are expected to fail.

@@ -1,5 +1,6 @@
 package io.seatlog.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.simulator.Bottleneck.Resource;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rates are a hundredth of the real ones. */
 @Tag("slow")
@@ -30,6 +32,21 @@ class OverloadSimulationTest {
         LatencyReport report = runSeed(seed, RATE, faults, new Bottleneck(resource, RATE / 4));
 
         assertThat(report.getMinUtilization()).isBetween(0.8, 1.05);
+    }
+
+    /** These three of the seeds 1 to 12 miss the bound. One miss is enough to fail. */
+    @Test
+    @ExpectedToFail(value = "journal/saturated-cores-delay-answers.md", withExceptions = AssertionError.class)
+    void answersWithinFiveSecondsOfAPauseWhileAllDisksAreOverloaded() {
+        var options = new Options(FaultSchedule.PAUSE, 2_000, PlantedBug.NONE, new Bottleneck(Resource.DISK, 500));
+        for (long seed : new long[] {4, 6, 10}) {
+            var report = new LatencyReport();
+            Simulation.Result result = LatencySimulation.runSeed(seed, options, report, null);
+
+            // This is no AssertionError, so it never counts as the expected failure.
+            checkState(result.violation() == null, "%s", result.describeOutcome());
+            assertThat(report.getOverallPercentiles().maxMillis()).isLessThan(5_000);
+        }
     }
 
     /** The headroom is 25 times the capacity, as if the replicas had far less CPU time than their cores suggest. */
