@@ -372,6 +372,19 @@ class AccountedLogTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/full-catalog-leaves-lost-hold-unknown.md", withExceptions = AssertionError.class)
+    void holdThatMayHaveExecutedIsSettledAfterOthersHaveUsedTheMargin() {
+        createLargeEvent();
+        isRetry = true;
+        long cartId = 1;
+        while (executeCommands(createHold(cartId, 1)).getFirst() == EXECUTED) {
+            cartId++;
+        }
+
+        assertThat(executeCommands(createHold(cartId + 1, 1))).doesNotContain(OVERLOADED);
+    }
+
+    @Test
     void releasedCartsThatFillTheShareStopOnlyNewCartsUntilTheyAreDropped() {
         executeCommands(new CreateEvent(EVENT, List.of(Section.createSeated(1_000, 10))), createHold(1, 1));
         long cartId = 2;
