@@ -18,6 +18,8 @@ an archive, the feed of a laggard that filled its gap from that replica, and its
 Whoever copies such a range first lists it in the file `unconfirmed`, and replaces it once a peer offers it as confirmed. A start lists the last 10 s after its checkpoint until the replay has written them again.
 A replica lists only the last 10 s of a peer's feed: a starting peer confirms nothing, and a second copy of the history might not fit.
 
+A reviewer (a model) then found that a replay which outran the disk evicted those seconds unwritten, so a lone replica listed them for ever. Such a replay now waits for a working disk, only while it has those seconds in memory.
+
 **Cost.** `backup-feed` also waits for the peers' reports, which come every 250 ms. A replaced range takes its space twice.
 
 **Limits.** Replicas of 0.5.0 name no such ranges. A feed disk that rejects writes from the crash until the next restart cannot record them. A consumer still gets changes before their confirmation.

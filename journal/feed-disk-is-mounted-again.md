@@ -11,3 +11,6 @@
 **Cost.** One more segment per error that passes.
 
 **Test.** `FeedDiskFaultTest.writingResumesAfterTheDiskIsMountedAgain`. The faults of `FaultyDisk` had ended for open files too.
+
+**On XFS,** a reviewer (a model) still could not unmount the failed disk: `stat` fails there, which ended each step before the write that closes the descriptor. That error is now ignored, and a failed `statfs` closes it too.
+The test is `FeedDiskFaultTest.writeIsAttemptedAlthoughTheSizeOfASegmentCannotBeRead`.

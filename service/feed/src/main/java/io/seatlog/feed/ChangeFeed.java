@@ -290,7 +290,8 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         recent.setOtherBytes(pendingBytes + borrowedBytes);
         long capacityBytes = recent.getCapacityBytes();
         long maxBacklogBytes = capacityBytes - Math.min(pendingBytes, capacityBytes / 4);
-        while (checkBacklog(pendingBytes) > maxBacklogBytes && !discardsBlocks) {
+        while ((checkBacklog(pendingBytes) > maxBacklogBytes || writer.isBehindReplayedTail(maxBacklogBytes / 2))
+                && !discardsBlocks) {
             discardsBlocks = isStopping;
             Uninterruptibles.sleepUninterruptibly(BACKLOG_POLL_INTERVAL);
         }

@@ -276,7 +276,7 @@ final class FeedStore {
     }
 
     /** Whether the directory has been emptied or unmounted, or another disk is mounted there. Only the thread of the retention may call it. */
-    boolean isDirectoryReplaced() throws IOException {
+    boolean isDirectoryReplaced() {
         List<Segment> samples = new ArrayList<>(openSegments);
         synchronized (this) {
             if (!closedSegments.isEmpty()) {
@@ -284,12 +284,7 @@ final class FeedStore {
                 samples.add(closedSegments.lastKey());
             }
         }
-        for (Segment segment : samples) {
-            if (segment.isFileMissing()) {
-                return true;
-            }
-        }
-        return false;
+        return samples.stream().anyMatch(Segment::isFileMissing);
     }
 
     /** Allows no further segment, and returns the number of the last. A transfer may still write the index of that. */

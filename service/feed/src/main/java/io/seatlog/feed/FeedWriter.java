@@ -56,6 +56,7 @@ final class FeedWriter {
     private long lastSegmentNumber;
     private boolean wasSeparateDisk;
     private volatile long writtenMicros;
+    private volatile long inheritedEndMicros;
     private volatile RangeSet<Long> skippedTail = ImmutableRangeSet.of();
     private volatile RangeSet<Long> savedSkippedTail = ImmutableRangeSet.of();
     private volatile long progressNanos;
@@ -114,6 +115,16 @@ final class FeedWriter {
         if (writtenMicros < Math.min(rankMicros, recent.getHeadMicros()) && failure == null) {
             timer.wakeThread();
         }
+    }
+
+    /** Whether a working disk is {@code byteCount} behind a replay whose results must replace the inherited tail. */
+    boolean isBehindReplayedTail(long byteCount) {
+        long cursorMicros = Math.max(writtenMicros, recent.getFloorMicros());
+        return cursorMicros < inheritedEndMicros
+                && recent.getHeadMicros() > inheritedEndMicros - UnconfirmedRanges.MAX_TAIL_MICROS
+                && recent.countBytesAfter(cursorMicros) > byteCount
+                && getFailure() == null
+                && !hasDiverged;
     }
 
     /** The replica has nothing to replay, and needs a peer's snapshot. */
@@ -264,6 +275,8 @@ final class FeedWriter {
             // rank.
             checkpointMicros = recent.getFloorMicros();
             inheritedTail = UnconfirmedRanges.selectTail(segments.getCoverage());
+            inheritedEndMicros =
+                    inheritedTail.isEmpty() ? 0 : inheritedTail.span().upperEndpoint();
         }
         if (disputeMarker.needsRewrite()) {
             disputedRanges = segments.removeRanksAfter(checkpointMicros);

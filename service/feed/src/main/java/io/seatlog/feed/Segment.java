@@ -176,13 +176,14 @@ final class Segment {
         byteCount = endOffset;
     }
 
-    /** Whether the path no longer leads to the blocks that were written. */
-    boolean isFileMissing() throws IOException {
+    /** Whether the path is known not to lead to the blocks that were written. */
+    boolean isFileMissing() {
         long writtenBytes = endOffset;
         try {
             return Files.size(file) < writtenBytes && !isSealed();
-        } catch (NoSuchFileException _) {
-            return true;
+        } catch (IOException exception) {
+            // On a failed file system, the next write must fail too, which closes its descriptor.
+            return exception instanceof NoSuchFileException;
         }
     }
 

@@ -8,6 +8,7 @@ import com.google.common.collect.Range;
 import io.seatlog.command.ByteWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,6 +64,9 @@ final class SegmentAppender implements AutoCloseable {
         current = open;
         try {
             store.getDiskSpace().checkAbove(stopLevel);
+        } catch (FileSystemException exception) {
+            abandonSegment(open, exception);
+            throw exception;
         } catch (IOException exception) {
             open.index.discardUncommittedBlocks();
             throw exception;

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 final class UnconfirmedRanges {
     /** A replica whose results differ learns so within seconds. */
-    private static final long MAX_TAIL_MICROS = 10_000_000;
+    static final long MAX_TAIL_MICROS = 10_000_000;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(UnconfirmedRanges.class);
     /** The bounds of the ranges, as one {@linkplain Frames frame}. It exists only while there is a range. */

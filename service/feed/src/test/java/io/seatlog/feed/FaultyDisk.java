@@ -49,6 +49,7 @@ final class FaultyDisk extends FileSystemProvider {
 
     volatile boolean isReadOnly;
     volatile boolean isHung;
+    volatile boolean failsAttributes;
     /** Whether all directories are on one file system. */
     volatile boolean isUnmounted;
     /** A channel of another mount cannot write. */
@@ -166,6 +167,9 @@ final class FaultyDisk extends FileSystemProvider {
     @Override
     public <A extends BasicFileAttributes> A readAttributes(Path path, Class<A> type, LinkOption... options)
             throws IOException {
+        if (failsAttributes) {
+            throw new IOException("Input/output error");
+        }
         return Files.readAttributes(unwrapPath(path), type, options);
     }
 

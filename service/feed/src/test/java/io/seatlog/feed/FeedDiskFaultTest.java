@@ -229,6 +229,19 @@ class FeedDiskFaultTest {
     }
 
     @Test
+    void writeIsAttemptedAlthoughTheSizeOfASegmentCannotBeRead() throws Exception {
+        try (TestFeed replica = startFaultyFeed("a")) {
+            replica.writeSeconds(1, 10);
+
+            disk.failsAttributes = true;
+            replica.executeSeconds(11, 12);
+
+            waitUntil(() -> replica.feed.getDurableMicros() >= 12 * SECOND || replica.feed.getWriteFailure() != null);
+            assertThat(replica.feed.getWriteFailure()).isNull();
+        }
+    }
+
+    @Test
     void diskThatIsReplacedUnderARunningFeedCountsAsNoCopyUntilItHasTheHistory() throws Exception {
         try (TestFeed replica = startFaultyFeed("a");
                 var peer = new TestFeed(directory.resolve("b"))) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +97,26 @@ class WrongChangeTest {
             waitForCoverage(replica);
         }
         requireCorrection("late");
+    }
+
+    @Test
+    void replayThatOutrunsTheDiskStillReplacesTheLastResults() throws Exception {
+        var disk = new FaultyDisk();
+        Path feedDirectory = disk.wrapPath(directory.resolve("lone"));
+        try (var replica = new TestFeed(feedDirectory)) {
+            replica.writeSeconds(1, 1_000);
+        }
+        try (var replica = new TestFeed(feedDirectory)) {
+            replica.waitUntilOpen();
+            disk.syncDelay = Duration.ofMillis(200);
+            replica.restoreSnapshot(1);
+            replica.executeSeconds(2, 1_500);
+            disk.syncDelay = Duration.ZERO;
+            replica.writeSeconds(1_501, 1_501);
+
+            assertThat(replica.feed.createReport(0).unconfirmedRanges().asRanges())
+                    .isEmpty();
+        }
     }
 
     @Test
