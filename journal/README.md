@@ -134,6 +134,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 
 ## Bugs and their fixes
 
+- [Abandoned TLS handshakes kept an overload alive](abandoned-handshakes-sustain-overload.md)
 - [A replica's host or peer port could not change](address-cannot-change.md)
 - [Admitted load ends replicas with OutOfMemoryError](admitted-load-exhausts-heap.md)
 - [After `advance-backup`, the retry of a failed refund frees a sold seat](advanced-backup-executes-failed-request.md)
@@ -146,6 +147,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [A replica hung on its log, and stayed ready](blocked-standard-error.md)
 - [A burst is partly refused while all disks are slow (open)](burst-on-slow-disks-is-refused.md)
 - [A feed consumer that worked between polls never left a slow replica](busy-consumer-stays-on-slow-replica.md)
+- [nginx served cached maps to a revoked token](cached-map-outlasts-revocation.md)
 - [`peer_carrier` could not change on loopback](carrier-cannot-change-on-loopback.md)
 - [After an archiving, a cart as read was unusable](cart-as-read-lacks-archived-events.md)
 - [A cart could not drop a cancelled event, and an exchange could replace a refund](cart-cannot-drop-cancelled-event.md)
@@ -163,7 +165,9 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [A backlog of multi-seat commands exhausts the heap at every start](conflict-index-exhausts-heap.md)
 - [A conflicting request ID waited for its own instance](conflict-waits-for-its-instance.md)
 - [The pid files of a copied cluster directory named the original's processes](copied-pid-file.md)
+- [Copies of the feed kept a wrong change from before its dispute](copies-keep-unconfirmed-changes.md)
 - [Correct clocks, and nothing executes](correct-clocks-and-nothing-executes.md)
+- [A damaged page of the feed failed a request although peers had it](damaged-page-fails-request.md)
 - [Two degraded replicas made the healthy ones refuse commands](degraded-minority-causes-refusals.md)
 - [Heartbeats from the start of a freeze release a retry](delayed-heartbeats-shorten-holds.md)
 - [A correct replica stayed disputed after a long absence](dispute-outlives-its-end.md)
@@ -174,6 +178,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [An embedded replica with a durable listener never rejoins](durable-listener-never-rejoins.md)
 - [A laggard behind an emulated TCP link exited with 1](emulated-tcp-exhausts-direct-memory.md)
 - [A crash during an epoch change discarded the state](epoch-change-discards-state.md)
+- [A replica entered an epoch only after executing the previous one](epoch-waits-for-executor.md)
 - [After 48 hours, an exchanged cart was sold again](exchanged-cart-is-sold-again.md)
 - [Commands exited with 0 although their output was lost](exit-code-without-output.md)
 - [Expiry notices came early, or never](expiry-notices-early-or-missing.md)
@@ -183,9 +188,11 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [`export-snapshot` overstated what a lost disk holds](export-overstates-lost-disk.md)
 - [A replica that had a fast clock under 0.3.0 stays CATCHING_UP](fast-clock-before-upgrade-blocks-replica.md)
 - [Late outcomes beside a faulty minority](faulty-minority.md)
+- [Faulty recoverers preempt the ballots of a bare quorum](faulty-recoverers-preempt-ballots.md)
 - [A replica logged gRPC's "Panic!" when it adopted the cluster version](feed-connects-after-close.md)
 - [Feed consumers lost commands that replicas still had](feed-consumers-lose-retained-commands.md)
 - [Copies of the feed are counted without evidence](feed-copies-without-evidence.md)
+- [A feed disk that was mounted again was never written](feed-disk-is-mounted-again.md)
 - [`watch` gave up while three replicas served](feed-gives-up-on-serving-cluster.md)
 - [Feeds disagree on where the history starts](feed-history-start.md)
 - [The documented feed loop fell behind and lost its cursor](feed-loop-falls-behind.md)
@@ -196,6 +203,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Another command under a used request ID gets `OK`](fingerprint-collision-hides-conflict.md)
 - [A forked Python client, and owners from 2^53](forked-client-and-large-owners.md)
 - [A frozen replica sets cluster time back for good](frozen-replica-sets-cluster-time-back.md)
+- [In a full catalog, a hold that was lost in a crash stays unknown](full-catalog-leaves-lost-hold-unknown.md)
 - [A full laggard neither pulls nor fetches a snapshot](full-laggard-neither-pulls-nor-fetches.md)
 - [A full deduplication table refused backups](full-table-refuses-backup.md)
 - [General admission returned to an ended presale](general-admission-returns-to-ended-presale.md)
@@ -234,12 +242,14 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Late refusals in the scenario `overload`](late-refusals-in-overload.md)
 - [The learners' epoch served again after growth](learners-epoch-revives.md)
 - [The time between an addition and its promotion](learners-mistaken-for-voters.md)
+- [Node.js and Python understated the age of a cached read](libraries-ignore-cache-age.md)
 - [Link reports expire on a chain](link-reports-expire-on-chains.md)
 - [An embedded replica with an execution listener could not join](listener-cannot-join.md)
 - [The live page misled](live-page-misleads.md)
 - [The log fills the space that the feed leaves](log-fills-the-feeds-reserve.md)
 - [The replay of the log exhausts the heap](log-replay-exhausts-heap.md)
 - [A sale that is in the log cannot be got out](logged-sale-cannot-be-exported.md)
+- [A long poll failed beside one paused replica](long-poll-fails-beside-paused-replica.md)
 - [The 5 s promise on long routes](long-routes.md)
 - [A long snapshot transfer restarts at every stall](long-transfer-restarts.md)
 - [Routes stayed on lossy and slow links](lossy-forwarders.md)
@@ -262,6 +272,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [`backup --data-dir` invents sales](offline-backup-invents-sales.md)
 - [An offline backup lacked commands before its printed time](offline-backup-overstates-its-time.md)
 - [The offline backup refused intact directories](offline-backup-reports-false-fork.md)
+- [The offline backup missed a fork within 250 ms](offline-merge-misses-short-fork.md)
 - [The offline tools cannot read a state that the replica held](offline-tools-lack-heap.md)
 - [A dead machine that booted again displaced its replacement](old-machine-displaces-replacement.md)
 - [One-way links carry nothing after a restart](one-way-links-after-restart.md)
@@ -274,8 +285,12 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [The promise check's model of a hold's expiry](promise-check-hold-expiry.md)
 - [The proxies keep connections to a failed replica](proxies-keep-connections-to-failed-replica.md)
 - [HAProxy never used a distant replica, and nginx's cache skipped the origin check](proxies-miss-distant-replica-and-origin.md)
+- [A Python client that is forked during a TLS handshake hangs in the child](python-fork-during-handshake.md)
 - [Ownership queries made readers stale, and a hung disk silenced the feed](queries-starve-replication.md)
 - [A rank was presented as a time](rank-presented-as-time.md)
+- [A power loss emptied a reader's file of members](reader-loses-members-in-power-loss.md)
+- [A reader's token restricts a forwarded exchange](reader-token-restricts-exchange.md)
+- [A reader without a feed hid an expired cursor](reader-without-feed-hides-expiry.md)
 - [Reads filled the deduplication table](reads-fill-the-table.md)
 - [A rejected start overwrote the pid file](rejected-start-overwrites-pid.md)
 - [Rejoins ended healthy embedded replicas](rejoin-exhausts-embedded-heap.md)
@@ -283,9 +298,11 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [A rejoining replica served a seat map while it stopped](rejoining-replica-serves-map-while-stopping.md)
 - [A retry with reordered seats](reordered-retry.md)
 - [Repeated member commands misreported the epoch](repeated-member-commands.md)
+- [A feed disk that was replaced under a running replica counted as a whole copy](replaced-feed-disk-counts-as-complete.md)
 - [The replay of a long log could move the stored time ahead](replay-moves-stored-time-ahead.md)
 - [A replay failed on a reordered change at the edge of the retry window](replay-of-reordered-change-at-retry-edge.md)
 - [A restarting majority misses the running replicas](restart-misses-running-replicas.md)
+- [A restart seemed slower, but waited for cores](restart-time-is-unchanged.md)
 - [`advance-backup` takes damage for the end of the feed](restore-takes-damage-for-the-end.md)
 - [A copy restored over a directory sold a seat twice](restored-copy-sells-seat-twice.md)
 - [The feed's users took a result for the whole change](result-taken-for-whole-change.md)
@@ -301,10 +318,13 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [An RSS above 3 GiB in `non-reading-client` and `long-outage`](rss-above-the-limit.md)
 - [Runbooks that failed as written](runbooks-failed-as-written.md)
 - [A running time stays before the stored time](running-time-stays-before-stored-time.md)
+- [Answers take over 5 s on saturated cores](saturated-cores-delay-answers.md)
 - [Three scenarios did not check the 5 s promise](scenarios-without-answer-bounds.md)
+- [A separate feed disk lost the marker of a dispute](separate-feed-disk-loses-dispute-marker.md)
 - [A laggard got another laggard's stale snapshot](shared-snapshot-is-stale.md)
 - [A refused unary call skipped the token check](shed-call-skips-token-check.md)
 - [The Java client refused its backlog after a short outage](short-outage-refuses-backlog.md)
+- [A token without the scope `read` could read section maps](shortcut-skips-scope-of-section-map.md)
 - [SIGTERM during a start gave exit code 143](sigterm-during-start.md)
 - [Simultaneous snapshots expired a current feed cursor](simultaneous-snapshots-expire-cursor.md)
 - [A slow clock sets a running time back to the stored time](slow-clock-sets-running-time-back.md)
@@ -317,6 +337,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Two slow disks delay the three healthy replicas](slow-minority-delays-recovery.md)
 - [A slow peer moves a returning replica's timestamps ahead](slow-peer-moves-timestamps-ahead.md)
 - [A burst of small holds exhausted every heap](small-holds-index-expired-carts.md)
+- [A snapshot repaired a wrong replica's state, but not its feed](snapshot-keeps-wrong-feed.md)
 - [A snapshot overwrote a replica with wrong results](snapshot-overwrites-wrong-replica.md)
 - [A stale backoff delays the unanimous ballot](stale-backoff-delays-unanimous-ballot.md)
 - [After a restart, `backup --allow-stale` lacks the last commands](stale-backup-lacks-last-commands.md)
