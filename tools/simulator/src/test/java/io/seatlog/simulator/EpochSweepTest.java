@@ -23,6 +23,7 @@ class EpochSweepTest {
                 Event.LEARNER_FOUNDED,
                 Event.STARTED_WITHOUT_FOUNDING,
                 Event.STARTED_WITHOUT_STATE,
+                Event.STARTED_BEFORE_EXECUTION,
                 EpochFaults.Sequence.CRASH_DURING_CHANGE,
                 EpochFaults.Sequence.ROLLBACK_AFTER_GROWTH));
         for (long first = 1; first <= MAX_SEED && !unreachedEvents.isEmpty(); first += SEEDS_PER_SWEEP) {
