@@ -20,8 +20,8 @@ A shorter lag is awaited as before, since clients may still get those results.
 
 A start does the same at each `EpochStarted` record (`ReplicaCore.continueReplay`). There it also accepts the record's word that the files determine the state. No format or message changes, so both cluster versions have the fix.
 
-**The first version had a bug,** which a reviewer (a model) found by reading. It reused a check that exempts the second after the truncation point, for the instances that a peer's snapshot reflects. That also exempted the first second
-of every later epoch. An undecided instance there would have stopped the executor at each start. 1,800 seeds had passed. The condition now uses the decided watermark (`undecidedInstanceInTheFirstSecondOfAnEpochLeavesItsFinalStateUndetermined`).
+**The first version had a bug,** which a reviewer (a model) found by reading, and then showed on processes. It reused a check that exempts the second after the truncation point, for the instances that a peer's snapshot reflects. That also exempted the first second
+of every later epoch. An undecided instance there stopped the executor at each start. 1,800 seeds had passed. The condition now uses the decided watermark (`undecidedInstanceInTheFirstSecondOfAnEpochLeavesItsFinalStateUndetermined`).
 
 **Memory.** The queued instances of the old epoch count towards the new epoch's instance store until the executor has passed them. A start first drops all that the executor can read from the log.
 
