@@ -21,4 +21,4 @@ Contact with a quorum, which a ballot needs, lasts for 600 ms after the last hea
 
 **Cost.** Where all heartbeats are over 120 ms apart, as with slow disks everywhere, a ballot can start one such gap later. A replica that still hears one peer competes as before.
 
-**Test.** `CompetingRecoverersTest`. Its seed 9 failed before; seeds 1 to 60 pass now. That the sweeps' seeds had this cause is not shown.
+**Test.** `CompetingRecoverersTest`. It runs 60 schedules, of which seed 9 failed before. That the sweeps' seeds had this cause is not shown.

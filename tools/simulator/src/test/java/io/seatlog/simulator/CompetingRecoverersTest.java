@@ -5,16 +5,21 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.Lookahead;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The replicas outside a bare quorum keep sending, but receive nothing for half of the time. Round trips take 240 ms. */
 @Tag("slow")
 class CompetingRecoverersTest {
-    /** Seed 9 fails if those replicas start ballots. See journal/faulty-recoverers-preempt-ballots.md. */
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, 60);
+    }
+
+    /** Some schedules fail if those replicas start ballots. See journal/faulty-recoverers-preempt-ballots.md. */
     @ParameterizedTest
-    @ValueSource(longs = {7, 8, 9, 10})
+    @MethodSource("listSeeds")
     void bareQuorumOfSevenExecutesWithinFiveSecondsOfARestart(long seed) {
         var random = new SeededRandom(seed);
         var script = new ScriptedCluster(7, Lookahead.AUTO, PlantedBug.NONE, 125 * MILLISECOND, /* isRelaying= */ true);
