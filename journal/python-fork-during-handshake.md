@@ -1,10 +1,15 @@
 # A Python client that is forked during a TLS handshake hangs in the child
 
-**Found by** a tester (a model): in 7 of 320 children of a parent that was opening connections, no call worked. **Open.**
+**Found by** a tester (a model): 2 and 9 of 300 children hung when their parent forked just after a read, since its query for the members was still connecting.
 
-**Cause.** A connection's thread holds OpenSSL's locks without the interpreter's lock, and a fork copies them as held. The client renews only Python's locks.
+**Cause.** A connection's thread holds OpenSSL's locks without the interpreter's lock, and a fork copies them as held. The client renewed only Python's locks.
 
-**Options, by reading; none was built.** A new TLS context in the child does not renew OpenSSL's global locks. A hook that makes `fork` wait for open handshakes would delay
-every fork by up to 4 s beside a dead replica, and cover neither reads nor the program's other TLS connections. Fork before the first call, or use the start method `spawn`.
+| Option | Verdict |
+|---|---|
+| A new TLS context in the child | It does not renew OpenSSL's global locks. |
+| A fork waits for open handshakes | Up to 4 s per fork beside a paused replica. |
+| **A fork waits for the computing steps of handshakes** | Chosen. The socket does not block, and the thread waits for the network between the steps. |
 
-**Test.** `test_fork_copies_no_lock_of_a_handshake`, an expected failure. The earlier test forked an idle client without TLS.
+**Limits.** Reads, writes and the program's other TLS connections are not covered. They hold such locks far more briefly.
+
+**Test.** `test_fork_copies_no_lock_of_a_handshake`, which fails without the fix. The earlier test forked an idle client without TLS.

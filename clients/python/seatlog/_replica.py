@@ -11,6 +11,8 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Literal
 
+from seatlog._handshake import open_tls_connection
+
 # A TLS handshake costs more than a request, so a burst reuses connections while their number grows.
 _MAX_OPENING_CONNECTIONS = 32
 _CONNECT_TIMEOUT_S = 4.0
@@ -139,12 +141,11 @@ class Replica:
 
     def _open_connection(self) -> None:
         try:
-            connection = (
-                http.client.HTTPSConnection(*self.address, timeout=_CONNECT_TIMEOUT_S, context=self._tls_context)
-                if self.url.scheme == "https"
-                else http.client.HTTPConnection(*self.address, timeout=_CONNECT_TIMEOUT_S)
-            )
-            connection.connect()
+            if self.url.scheme == "https":
+                connection = open_tls_connection(*self.address, self._tls_context, _CONNECT_TIMEOUT_S)
+            else:
+                connection = http.client.HTTPConnection(*self.address, timeout=_CONNECT_TIMEOUT_S)
+                connection.connect()
         except (OSError, ValueError, http.client.HTTPException) as error:
             self._fail_opening(error)
             self._dispatch_requests()

@@ -202,21 +202,21 @@ class FailoverTest(unittest.TestCase):
         with mock.patch("seatlog._replica._start_thread", side_effect=RuntimeError("can't start new thread")):
             self.assertIsInstance(hold_seat(client), Refused)
 
-    @unittest.expectedFailure
     def test_fork_copies_no_lock_of_a_handshake(self) -> None:
         """handshake_lock stands for the locks that OpenSSL takes without the interpreter's lock."""
         handshake_lock, is_connecting, has_forked = threading.Lock(), threading.Event(), threading.Event()
 
-        def connect_under_lock() -> None:
+        def compute_under_lock() -> None:
             with handshake_lock:
                 is_connecting.set()
-                # A fork that waits for the handshake ends this by the timeout.
-                has_forked.wait(30)
-            raise ConnectionRefusedError
+                # A fork that waits for this step ends it by the timeout.
+                has_forked.wait(1)
+            raise ConnectionResetError
 
-        client = self.connect_client(EXECUTE)
+        port = self.start_replica(EXECUTE, []).server_port
         with (
-            mock.patch("http.client.HTTPConnection.connect", side_effect=connect_under_lock),
+            SeatlogClient([f"https://127.0.0.1:{port}"], timeout_s=2) as client,
+            mock.patch("ssl.SSLSocket.do_handshake", side_effect=compute_under_lock),
             ThreadPoolExecutor(1) as pool,
         ):
             pool.submit(hold_seat, client)
