@@ -1,5 +1,6 @@
 package io.seatlog.cli;
 
+import java.util.regex.Pattern;
 import io.grpc.StatusRuntimeException;
 import io.seatlog.api.members.Epoch;
 import io.seatlog.api.members.Member;
@@ -26,8 +27,12 @@ import picocli.CommandLine.Spec;
 final class EpochOptions {
     private static final int START_TIMEOUT_FACTOR = 3;
 
-    private static final int MAX_HISTORY_ATTEMPTS = 7;
-    private static final Duration HISTORY_RETRY_DELAY = Duration.ofMillis(500);
+    private static final int MAX_CHANGE_ATTEMPTS = 7;
+    private static final Duration CHANGE_RETRY_DELAY = Duration.ofMillis(500);
+
+    /** A refusal has no code for its reason, also from release 0.5.0. */
+    private static final Pattern TRANSIENT_REFUSAL =
+            Pattern.compile("must have the whole history|do not serve|do not answer|this replica is ");
 
     /** A command's work, which returns its exit code. */
     interface Action {
@@ -73,27 +78,27 @@ final class EpochOptions {
         return action.runAction(view);
     }
 
-    /** Just after its start, a member lacks the peers' reports that show its history to be complete. */
-    private void requestChange(EpochView view, Epoch successor) throws InterruptedException {
+    /** A member can be suspected for a moment, and just after its start it lacks the reports that show its history to be complete. */
+    static void repeatTransientRefusals(Runnable requestChange) throws InterruptedException {
         for (int attempt = 1; ; attempt++) {
             try {
-                admin.requestChange(view, successor);
+                requestChange.run();
                 return;
             } catch (StatusRuntimeException exception) {
-                if (attempt == MAX_HISTORY_ATTEMPTS
+                if (attempt == MAX_CHANGE_ATTEMPTS
                         || !EpochAdmin.isRefusal(exception.getStatus())
-                        || !String.valueOf(exception.getMessage()).contains("must have the whole history")) {
+                        || !TRANSIENT_REFUSAL.matcher(String.valueOf(exception.getMessage())).find()) {
                     throw exception;
                 }
             }
-            Thread.sleep(HISTORY_RETRY_DELAY);
+            Thread.sleep(CHANGE_RETRY_DELAY);
         }
     }
 
     /** Returns the exit code, and prints only errors. */
     int startEpoch(EpochView view, Epoch successor) throws InterruptedException {
         try {
-            requestChange(view, successor);
+            repeatTransientRefusals(() -> admin.requestChange(view, successor));
         } catch (StatusRuntimeException exception) {
             String reason = ReplicaProbe.describeFailure(exception.getStatus(), false);
             if (EpochAdmin.isRefusal(exception.getStatus())) {
