@@ -145,6 +145,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Admission judged a batch by its first request ID](batch-judged-by-first-request.md)
 - [`bench --config` refused a directory](bench-refuses-config-directory.md)
 - [A replica hung on its log, and stayed ready](blocked-standard-error.md)
+- [A brief suspicion refused a change of members or capacity](brief-suspicion-refuses-a-change.md)
 - [A burst is partly refused while all disks are slow (open)](burst-on-slow-disks-is-refused.md)
 - [A feed consumer that worked between polls never left a slow replica](busy-consumer-stays-on-slow-replica.md)
 - [nginx served cached maps to a revoked token](cached-map-outlasts-revocation.md)

@@ -41,3 +41,21 @@ The rest:
 | A failed write disables UDP segmentation until the link is opened again | True by reading. It costs CPU time only, and a peer's restart opens a new link. |
 | `awaitTermination` never returns if closing the log throws | `Replica.close` now completes it in a `finally` block. |
 | Removed members that were restarted twice once kept their ports closed for 10 s | Not tried. A removed member serves nothing. |
+
+## Leads about 0.6.0
+
+Testers and reviewers (models) left these. None has been shown to lose data or to answer wrongly, and none is fixed.
+
+| Lead | State |
+|---|---|
+| A transfer reuses a replica's own chunks, but gives the state its source's lineage. A fault that no result has touched could then count twice among three replicas | By reading. It needs damage that matches its check value, and an earlier copy of that state. |
+| A replica without a log can save a peer's snapshot before it has listed its feed's end as unconfirmed | By reading. It needs a wrong result, a feed that outlives its log, and a crash in that moment. |
+| `advance-backup` applies an archive's unconfirmed changes without a warning | Seen once. `backup-feed` names them when it copies them. |
+| A feed disk that fails during a dispute keeps the outer marker | By reading. A restart then keeps its log until that disk works. |
+| `init --backup` accepts a feed disk with the old cluster's segments | Seen. `status` then says that the feed cannot be written. |
+| Node.js and Python never hedge a chunked feed page that arrives slowly | By reading; no such page could be produced. |
+| `backup-feed --timeout 2s` took 17 s with a lone restarted replica, and once printed a range that ends before it starts | Not traced. |
+| HAProxy marked healthy replicas down for over 20 s on saturated cores | Seen once, before [replicas skipped abandoned handshakes](abandoned-handshakes-sustain-overload.md). |
+| Bursts of large section maps over HTTP close connections, where gRPC answers `OVERLOADED` | Seen. The memory limits allow it. |
+| One restart was not ready within 90 s, at a load average of 250 | No log was kept. |
+| A pause with disks for a quarter of the load fails `CLUSTER_TIME` in `LatencySimulation`, seed 5 | By reading, the checker is not told of those slow syncs. |

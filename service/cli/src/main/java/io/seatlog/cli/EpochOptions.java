@@ -1,6 +1,5 @@
 package io.seatlog.cli;
 
-import java.util.regex.Pattern;
 import io.grpc.StatusRuntimeException;
 import io.seatlog.api.members.Epoch;
 import io.seatlog.api.members.Member;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -87,7 +87,9 @@ final class EpochOptions {
             } catch (StatusRuntimeException exception) {
                 if (attempt == MAX_CHANGE_ATTEMPTS
                         || !EpochAdmin.isRefusal(exception.getStatus())
-                        || !TRANSIENT_REFUSAL.matcher(String.valueOf(exception.getMessage())).find()) {
+                        || !TRANSIENT_REFUSAL
+                                .matcher(String.valueOf(exception.getMessage()))
+                                .find()) {
                     throw exception;
                 }
             }
