@@ -59,3 +59,6 @@ Testers and reviewers (models) left these. None has been shown to lose data or t
 | Bursts of large section maps over HTTP close connections, where gRPC answers `OVERLOADED` | Seen. The memory limits allow it. |
 | One restart was not ready within 90 s, at a load average of 250 | No log was kept. |
 | A pause with disks for a quarter of the load fails `CLUSTER_TIME` in `LatencySimulation`, seed 5 | By reading, the checker is not told of those slow syncs. |
+
+A checker that was written for 0.5.0 reported six differences, which its model explains. Four exchanges dropped the items of an event that was not on sale, as [they now may](cart-cannot-drop-cancelled-event.md); two were read.
+Two ownership answers had the right state, `FREE`, but named an `unblock` as the last change, which that model does not attribute to a seat.
