@@ -203,10 +203,22 @@ class FailoverTest(unittest.TestCase):
             self.assertIsInstance(hold_seat(client), Refused)
 
     def test_fork_copies_no_lock_of_a_handshake(self) -> None:
+        self.check_fork_during("do_handshake")
+
+    def test_fork_copies_no_lock_of_the_read_that_gets_the_session_tickets(self) -> None:
+        with mock.patch("ssl.SSLSocket.do_handshake"), mock.patch("ssl.SSLSocket.sendall"):
+            self.check_fork_during("read")
+
+    @unittest.expectedFailure
+    def test_fork_copies_no_lock_of_a_call_in_another_thread(self) -> None:
+        with mock.patch("ssl.SSLSocket.do_handshake"):
+            self.check_fork_during("sendall")
+
+    def check_fork_during(self, method_name: str) -> None:
         """handshake_lock stands for the locks that OpenSSL takes without the interpreter's lock."""
         handshake_lock, is_connecting, has_forked = threading.Lock(), threading.Event(), threading.Event()
 
-        def compute_under_lock() -> None:
+        def compute_under_lock(*_: object) -> None:
             with handshake_lock:
                 is_connecting.set()
                 # A fork that waits for this step ends it by the timeout.
@@ -216,7 +228,7 @@ class FailoverTest(unittest.TestCase):
         port = self.start_replica(EXECUTE, []).server_port
         with (
             SeatlogClient([f"https://127.0.0.1:{port}"], timeout_s=2) as client,
-            mock.patch("ssl.SSLSocket.do_handshake", side_effect=compute_under_lock),
+            mock.patch(f"ssl.SSLSocket.{method_name}", side_effect=compute_under_lock),
             ThreadPoolExecutor(1) as pool,
         ):
             pool.submit(hold_seat, client)
