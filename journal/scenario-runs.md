@@ -2,7 +2,67 @@
 
 Every run of `bench --scenario` in the last work on 0.5.0 and 0.6.0. Every history that was read was clean. The requirements are meant for 32 cores.
 
-## 0.6.0
+## 0.6.0: every scenario but `soak`
+
+AMD EPYC with 32 virtual cores, one run at a time, with unchanged requirements. Each commit had a fresh machine. Steal is the mean of a run, start-up included.
+**43 of the 50 passed.** The five platform scenarios and `rebuild` missed limits of speed, and `long-outage` that of the RSS. Every history was clean.
+
+| Scenario | Commit | Steal, % | Slowest answer, ms | Result |
+|---|---|---|---|---|
+| `platform-kill-one` | 031628b1 | 2.3 | 3,075 | **Failed:** 500 ms are allowed. 2,139,172 refusals (9%), and Virginia did not serve in the 15 s after its restart |
+| `recovery-storm-acknowledged` | 031628b1 | 0.3 | 3,704 | Passed, with 2,234 commands executed without a retry. All was decided after 1,768 ms, of 1,800 |
+| `reference` | 031628b1 | 0.1 | 324 | Passed, with a p99 of 213 ms and 2,526 MiB |
+| `platform` | 031628b1 | 0.3 | 2,045 | **Failed:** 485,792 refusals (0.7%), and a p99 of 964 ms against 220; 1,689 in the worst second, against 250 |
+| `platform-bundles-kill-one` | 031628b1 | 0.1 | 1,991 | **Failed:** 9,885,930 refusals (41%), and a p99 of 1,633 ms against 406. Virginia did not serve by the end |
+| `rolling-upgrade` | f6a15be7 | 1.5 | 713 | Passed. Its second build is derived from the first, so it does not test an upgrade from 0.5.0 |
+| `rebuild-baseline` | f6a15be7 | 0.1 | 1,911 | Passed |
+| `rebuild` | f6a15be7 | 6.6 | 2,018 | **Failed:** 464,101 refusals, a p99 of 860 ms in the other regions against 723, and serving again after 32.5 s against 30 |
+| `slow-disks`, `star` | f6a15be7 | 0.7, 0.2 | 3,745, 1,259 | Passed |
+| `outage-200-mbit`, `medium-outage-200-mbit` | f6a15be7 | 0.1, 0.3 | 3,353, 5,419, also without a quorum | Passed |
+| `recovery-storm`, `two-down`, `cut-link` | eda9f581 | 10.6, 2.1, 4.8 | 2,219, 573, 561 | Passed |
+| `one-way-cuts`, `flapping`, `slow-disk` | eda9f581 | 6.6, 6.9, 3.7 | 703, 804, 477 | Passed |
+| `link-chain`, `triangle-tail` | eda9f581 | 5.5, 2.7 | 951, 911 | Passed |
+| `power-loss-one`, `rolling-restart` | eda9f581 | 1.3, 0 | 421, 680 | Passed |
+| `outage-400-mbit`, `medium-outage-400-mbit` | eda9f581 | 4.1, 0.1 | 2,625, 5,325, also without a quorum | Passed |
+| `long-outage-200-mbit`, `isolated-regions` | eda9f581 | 5.9, 0 | 9,508, 9,505, also without a quorum | Passed |
+| `hot-1000`, `one-seat`, `chain` | d9213216 | 0.2, 1.0, 0.3 | 316, 326, 331 | Passed |
+| `packet-loss`, `stutter` | d9213216 | 0.1, 0.2 | 322, 440 | Passed |
+| `long-outage-400-mbit`, `kill-all` | d9213216 | 0.3, 1.6 | 9,506, 9,530, also without a quorum | Passed |
+| `platform`, after other processes had touched 48 GiB | d9213216 | 0.3 | 533 | **Failed:** a p99 of 389 ms, and 499 in the worst second; no refusal |
+| `platform-retries`, after that | d9213216 | 0.3 | 674 | **Failed:** a p99 of 391 ms for first attempts, against 231; no refusal |
+| `platform-bundles`, after that | d9213216 | 0.3 | 2,125 | **Failed:** 16,732,468 refusals (46%), and a p99 of 1,760 ms against 406 |
+| `overload` | 8f2710eb | 0.8 | 2,422 | Passed, with a refusal after 1,816 ms |
+| `kill-one`, `pause`, `partition` | 8f2710eb | 0.3, 0.1, 0.1 | 416, 408, 861 | Passed |
+| `kill-two`, `kill-during-recovery` | 8f2710eb | 0.2, 0.1 | 580, 693 | Passed. The killed replicas did not serve by the end, which neither requires |
+| `wipe`, `change-members`, `clock-offset` | 8f2710eb | 0.9, 0.4, 1.1 | 422, 978, 327 | Passed |
+| `recovery-storm-unbatched`, `slow-laggard` | 8f2710eb | 0.8, 0.3 | 2,876, 591 | Passed |
+| `power-loss-all` | 8f2710eb | 1.8 | 9,507, also without a quorum | Passed |
+| `many-connections`, `non-reading-client` | 8f2710eb | 0.4, 0 | 800, 330 | Passed, with 2,671 and 2,828 MiB |
+| `long-outage` | 8f2710eb | 0 | 504 | **Failed:** an RSS of 3,093 MiB against 3,072. Its other requirements were met |
+
+### Why the platform's load misses its limits
+
+It offers 600,000 commands/s, for which these machines' [executors have little or no headroom](executor-on-virtual-machines.md#what-stands-in-the-way). Nothing was changed after these runs, and none had a profiler.
+
+- **`platform`** had a p50 of 216 ms in its first run. Its slowest 1% spent 715 ms in the executor's queue and in execution, 110 in admission, and the usual 194 on the quorum.
+  The refusals came in seconds 53 to 56, while the RSS grew from 4,640 to 5,085 MiB, beyond that of any earlier run on the machine. The second run tested whether [fresh memory](executor-on-virtual-machines.md#fresh-memory-and-steal) is the cause.
+  It was slow in the same seconds, but only up to 469 ms. One pair of runs, on two machines and commits, supports that cause for the refusals without proving it. It does not explain the p99: the slowest 1% still spent 211 ms at the executor.
+- **`platform-retries`** had the same phases, and its p99 is within 1% of that run's. Its limit presumes that `platform` meets 220 ms.
+- **`platform-kill-one`** was the first run on its machine, with fresh memory, and was overloaded before the kill: answers took 2 s in second 13. With Virginia down, it recovered to under 600 ms.
+  After the restart, the latency rose for 7 s, and refusals then lasted to the end. Its slowest 1% spent 774 ms in admission and 754 at the executor. Release 0.5.0 [also refuses there](executor-on-virtual-machines.md#against-release-050).
+- **`platform-bundles`** and its variant with a kill refuse from the first seconds on: [one executor manages about half of that load](wide-carts.md#what-stands-in-the-way).
+- **`rebuild`** refused only in seconds 85 to 89, just after the sixfold step, and its host stole 6.6%, against 0.1% in the baseline. All five replicas counted as serving again 29 to 33 s after the last fault, also those without a fault.
+  That is the time of those refusals. An overload alone does this, as in the first run of `platform`, so the 32.5 s do not measure Virginia's restart. The run cannot separate the rebuild's cost from the steal.
+
+The failure of `recovery-storm-acknowledged` below did not recur, and is not traced. It counts the commands that Sydney answers in the 370 ms between the heal and its death, so 4.3% of steal is a possible cause.
+
+### The RSS of `long-outage`
+
+Its peak of 3,093 MiB is 21 above the limit. It was that of the restarted Virginia, 20 to 35 s after its start: 2,181 MiB of heap like the others, but 884 MiB of other anonymous memory, where they had 410 to 440.
+The largest RSS was 2,500 MiB before the restart, and 2,699 at the end. The run that passed below had 66 MiB to spare, so [the earlier fixes](rss-above-the-limit.md) left too little margin for the restart's native memory.
+This run had no memory tracking, so the owner of that memory is not known. It is not fixed, and was not repeated.
+
+## 0.6.0: earlier runs
 
 AMD EPYC with 32 virtual cores, one run at a time. At least three or four cores were always reported idle, also in the overloads. Steal is the mean of a run, start-up included.
 "With" names the fixes for [the RSS](rss-above-the-limit.md) and for [admission](late-refusals-in-overload.md) that were added to the commit.
