@@ -2,10 +2,10 @@
 
 Every run of `bench --scenario` in the last work on 0.5.0 and 0.6.0. Every history that was read was clean. The requirements are meant for 32 cores.
 
-## 0.6.0: every scenario but `soak`
+## 0.6.0: every scenario
 
 AMD EPYC with 32 virtual cores, one run at a time, with unchanged requirements. Each commit had a fresh machine. Steal is the mean of a run, start-up included.
-**43 of the 50 passed.** The five platform scenarios and `rebuild` missed limits of speed, and `long-outage` that of the RSS. Every history was clean.
+**43 of the 50 besides [`soak`](#soak) passed.** The five platform scenarios and `rebuild` missed limits of speed, and `long-outage` that of the RSS. Every history was clean.
 
 | Scenario | Commit | Steal, % | Slowest answer, ms | Result |
 |---|---|---|---|---|
@@ -61,6 +61,16 @@ The failure of `recovery-storm-acknowledged` below did not recur, and is not tra
 Its peak of 3,093 MiB is 21 above the limit. It was that of the restarted Virginia, 20 to 35 s after its start: 2,181 MiB of heap like the others, but 884 MiB of other anonymous memory, where they had 410 to 440.
 The largest RSS was 2,500 MiB before the restart, and 2,699 at the end. The run that passed below had 66 MiB to spare, so [the earlier fixes](rss-above-the-limit.md) left too little margin for the restart's native memory.
 This run had no memory tracking, so the owner of that memory is not known. It is not fixed, and was not repeated.
+
+### Soak
+
+One whole run on 06e1d84a, on 32 virtual cores with 6.1% steal. Small builds and tests used up to four of them.
+
+It met its requirements with a clean history: a slowest answer of 2,855 ms, no unknown outcome, and an RSS of 3,051 MiB of 3,072, which grew by 141 of 150 MiB.
+
+**But it refused 69 of 720 million commands,** and no requirement limits that. 1.9 million were refused from 1,308 to 1,315 s, 7 s after a cut link had healed; that was not traced. From 1,580 s on, all were refused for most of the time, also without a fault.
+The disk had 71 GB free. By then about 460 million changes of 30 bytes were in each of five feeds, which is 69 GB, and a full disk makes the cluster refuse commands. That is an inference:
+the script that collected the results deleted the replicas' logs, and there was no time for a second run.
 
 ## 0.6.0: earlier runs
 
