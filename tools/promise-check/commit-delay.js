@@ -18,9 +18,12 @@ function getOneWayDelayMs(from, to) {
 
 /**
  * Returns the least time from a submission at `coordinator` until `receiver` can know of three votes. Two are their own.
- * @param {string} coordinator @param {string} receiver @param {string[]} excludedVoters
+ * @param {string} coordinator A voter, or a reader, which can forward to any voter.
+ * @param {string} receiver @param {string[]} excludedVoters @returns {number}
  */
 export function getMinCommitDelayMs(coordinator, receiver, excludedVoters) {
   const voters = REGIONS.filter((voter) => ![coordinator, receiver, ...excludedVoters].includes(voter));
+  if (!REGIONS.includes(coordinator))
+    return Math.min(...voters.map((voter) => getMinCommitDelayMs(voter, receiver, excludedVoters)));
   return Math.min(...voters.map((voter) => getOneWayDelayMs(coordinator, voter) + getOneWayDelayMs(voter, receiver)));
 }
