@@ -120,3 +120,11 @@ Each first appeared as a violation or a late answer.
 - Bounded memory, the client libraries, proxies, certificate rotation, `upgrade finalize`, and data of earlier releases.
 - A failed command that no replica still had in its feed is compared only with its retries. A failure passes if the model has its cause up to 1 s later, since reads also advance an event's time.
 - Commands of `bench` are not checked: it is stopped at the end of the faults. Ownership queries after an event's archiving are skipped.
+
+## 0.6.0
+
+On c7548a26, the last change to the product, a tester (a model) who wrote none of it checked ten records, of 948,000 commands in all, without a violation. They had kills, pauses, partitions, one-way cuts,
+power losses, lost and rolled-back disks, a wrong clock, changes of members, and an upgrade from 0.5.0 with a rollback. One of its checkers found 27 of 27 planted errors.
+
+The slowest answer on its own cores took 4.7 s. On four shared cores, answers took up to 16 s, but only around outages of all five replicas. Two further runs were discarded: one met a full disk, and one had a wrong port.
+It did not check divergence, bounded memory, restores, security, embedding, or the Java and Node.js libraries.

@@ -66,3 +66,12 @@ a kill of all five and a rollback, and the slowest answer with a quorum took 3.0
 
 The other results under load predate hedging, relaying, the admission controller and release 0.4.0. Eleven seeds at 100,000 background commands/s and twelve at 60,000 pass on virtual machines with 8 cores, as do `kill-all-for-each-quorum`
 and `slow-laggard`. The slowest answer took 2.7 s.
+
+## 0.6.0
+
+One run of `--seed 1 --catalog --readers 2 --faults all` on c7548a26, on ten cores: 30 faults, 376,185 calls, and a slowest answer of 2.5 s. **It fails, with 47 cases of `WRONG_STALENESS`.**
+
+The 15 that the report prints all overstate the age of a map, by a step of that replica's wall clock. That is the cost of [counting an unconfirmed gain of the clock as a pause](stale-read-understates-age.md).
+It lasts for a round trip, or while the replica is cut off. The checker also rejects an age that is too high, and was left as it is. No other check failed.
+
+The checker first threw an exception, for an attempt on a reader during `one-way-cuts`, since readers have no region. That is fixed, and the saved history was checked again. The checks that only the live run makes were lost.

@@ -69,8 +69,8 @@ One whole run on 06e1d84a, on 32 virtual cores with 6.1% steal. Small builds and
 It met its requirements with a clean history: a slowest answer of 2,855 ms, no unknown outcome, and an RSS of 3,051 MiB of 3,072, which grew by 141 of 150 MiB.
 
 **But it refused 69 of 720 million commands,** and no requirement limits that. 1.9 million were refused from 1,308 to 1,315 s, 7 s after a cut link had healed; that was not traced. From 1,580 s on, all were refused for most of the time, also without a fault.
-The disk had 71 GB free. By then about 460 million changes of 30 bytes were in each of five feeds, which is 69 GB, and a full disk makes the cluster refuse commands. That is an inference:
-the script that collected the results deleted the replicas' logs, and there was no time for a second run.
+The disk had 71 GB free. By then about 460 million changes of 30 bytes were in each of five feeds, which is 69 GB, and a full disk makes the cluster refuse commands. A tester (a model) saw under 2.1 GiB free in those minutes.
+The replicas' logs were not kept, and there was no second run.
 
 ## 0.6.0: earlier runs
 

@@ -225,9 +225,13 @@ The five seeds that had failed `PROGRESS` have other schedules today and pass, w
 | `--catalog` | 62,000,001 | 6,000 | 0 |
 | None | 63,000,001 | 9,000 | 0 |
 | None, and only seeds with steps to wrong clocks, on 3792968e | 64,000,001 | 3,500 | 0 |
+| `--epochs`, and also with `--catalog`, on 031628b1 | 70,000,001; 71,000,001 | 20,000; 17,000 | 0 |
+| The same on bb062f29 and 06e1d84a | The following ones | 10,000; 8,000 | 0 |
+| The same on c7548a26, the last change to the product | 80,000,001; 81,000,001 | 4,000; 3,000 | 0 |
+| `--catalog`, and none, on c7548a26 | 82,000,001; 83,000,001 | 2,000 each | 0 |
 
-The first four ran on e65c568a and two later builds, up to 3792968e. **None has the later changes to admission, the links and the replay of long logs.** A regression seed
-[failed](slow-peer-moves-timestamps-ahead.md) after those. Seeds with `--epochs` have no wrong clocks.
+The first four ran on e65c568a and two later builds, up to 3792968e, before changes to admission, the links and the replay of long logs. A regression seed
+[failed](slow-peer-moves-timestamps-ahead.md) after those. The 15,000 on bb062f29 missed [a crash loop](epoch-waits-for-executor.md) that a reviewer (a model) found by reading. Seeds with `--epochs` have no wrong clocks.
 
 Three checks that had been loosened stay as they are. Each ran in its strict form on 031628b1, and the seeds that failed pass the current one.
 
